@@ -49,13 +49,15 @@ func (g *Group) applyCommitted() {
 	}
 }
 
-// noteReplaying keeps the node's count of strong logs that are far behind. After a cut all of them are, and no
+// noteReplaying keeps the node's count of strong logs that are far behind, and of long replays. After a cut all of them are, and no
 // request waits for their turns, so they share one budget. With one each they would hold up the clients who stayed.
 func (g *Group) noteReplaying() {
 	if g.replaying {
 		g.replayingGroups--
 	}
-	if g.replaying = !g.regional() && g.Applying() && !g.Current(); g.replaying {
+	farBehind := g.member.rejoin.replay.begun || (!g.regional() && !g.Current())
+	g.replaying = farBehind && g.Applying()
+	if g.replaying {
 		g.replayingGroups++
 	}
 }
@@ -100,7 +102,7 @@ func (g *Group) apply(entry *raftpb.Entry) {
 		g.changes = g.changes[1:]
 	}
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
-		g.applySwap(entry.Data)
+		g.applySwap(entry)
 		return
 	}
 	r := wire.NewReader(entry.Data)
@@ -114,7 +116,7 @@ func (g *Group) apply(entry *raftpb.Entry) {
 	g.raiseVersion(number)
 	switch kind {
 	case bootstrapEntry:
-		g.applyBootstrap(r)
+		g.applyBootstrap(entry, r)
 	case placedEntry:
 		g.placedBy = max(g.placedBy, r.Uint())
 	case pieceEntry:

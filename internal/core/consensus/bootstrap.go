@@ -339,10 +339,15 @@ func decodeBootstrap(r *wire.Reader) (recovery.Voters, recovery.Doubt, recovery.
 }
 
 // applyBootstrap replaces all voters, whatever they were.
-func (g *Group) applyBootstrap(r *wire.Reader) {
+func (g *Group) applyBootstrap(entry *raftpb.Entry, r *wire.Reader) {
 	voters, doubt, history := decodeBootstrap(r)
 	m := g.member
 	g.history = history
+	if m.raft == nil {
+		g.voters = confStateAfter(g.voters, entry)
+		g.bootstrapMachine(doubt, history)
+		return
+	}
 	leaveJoint := &raftpb.ConfChangeV2{}
 	if len(g.voters.VotersOutgoing) > 0 {
 		g.voters = m.raft.ApplyConfChange(leaveJoint)

@@ -37,6 +37,9 @@ const (
 	markRow      = 'a' // where in the log the copy stands
 	machineSpace = 'b'
 	piecesSpace  = 'c'
+	// A snapshot leaves out the rest.
+	archiveSpace = 'd'
+	bookmarkRow  = 'e' // how far a download has come
 )
 
 type checkpoints struct {
@@ -44,7 +47,8 @@ type checkpoints struct {
 	begunAt, dueAt time.Duration
 	extraBytes     int // how much more than checkpointBytes must change before the next one, or less if negative
 	keepUntil      time.Duration
-	keptBytes      int // of the log, just after the latest one
+	keptBytes      int  // of the log, just after the latest one
+	oneIsFarBehind bool // as of then, a member lacked half as much as the log may hold
 	unsavedBytes   int
 	countedMiB     int // its part of Disk.unsavedMiB
 	saving         bool
@@ -163,6 +167,7 @@ func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
 
 // restore loads the generation that the log continues.
 func (g *Group) restore() error {
+	g.dropArchive()
 	space := g.generation(g.log.Generation())
 	current, err := readMark(space, g.Peers.Newest())
 	if err != nil {
@@ -192,11 +197,15 @@ func (g *Group) restore() error {
 	return nil
 }
 
-// discardOtherGenerations removes what an interrupted snapshot left behind.
-func (g *Group) discardOtherGenerations() {
-	all, kept := disk.Prefixed(g.prefix()), g.generation(g.log.Generation()).Span()
+// discardOtherGenerations removes the last process's archive, and what an interrupted snapshot left behind, unless that is to be resumed.
+func (g *Group) discardOtherGenerations(resuming bool) {
+	all, current := disk.Prefixed(g.prefix()), g.generation(g.log.Generation())
+	kept := current.Span()
+	if resuming {
+		kept.End = g.generation(g.log.Generation() + 1).Span().End
+	}
 	batch := new(disk.Batch)
-	for _, span := range [...]disk.Span{{Start: all.Start, End: kept.Start}, {Start: kept.End, End: all.End}} {
+	for _, span := range [...]disk.Span{{Start: all.Start, End: kept.Start}, current.Sub(archiveSpace).Span(), {Start: kept.End, End: all.End}} {
 		g.State.Scan(span, disk.Ascending, func(_, _ []byte) bool {
 			batch.DeleteSpan(span)
 			return false
@@ -274,17 +283,14 @@ func (g *Group) scheduleCheckpoint() {
 // during a snapshot or a move, and while the receiver catches up, or that would need another snapshot.
 func (g *Group) truncateLog() {
 	const catchUpPatience = time.Minute
-	unwanted, limit := g.everyoneHas, g.bytesWorthKeeping()
-	if g.config.moving() || g.Alone() {
-		unwanted = 0 // the newcomer is not yet among everyone
-	}
+	unwanted, limit := g.unwanted(), g.bytesWorthKeeping()
 	c, now := &g.checkpoints, g.Clock.Elapsed()
 	catchingUp := now < c.keepUntil && g.everyoneHas > g.log.Base().Index
 	if g.snapshots.Busy() || g.config.moving() || catchingUp {
 		c.keepUntil = now + catchUpPatience
 	}
 	if now < c.keepUntil {
-		limit = max(32*g.LogBytes, 4*checkpointBytes)
+		limit = max(copyLogMultiple*g.LogBytes, 4*checkpointBytes)
 	}
 	// The reserve has no room for what a laggard lacks, nor for the compactions of so large a log.
 	if g.Peers.Room(g.self) != peers.Ample {
@@ -295,8 +301,20 @@ func (g *Group) truncateLog() {
 	if g.member.raft != nil {
 		saved = min(saved, g.member.raft.BasicStatus().Applied)
 	}
+	g.reviewArchive()
+	if g.archive != nil {
+		saved = min(saved, g.archive.end().Index)
+	}
 	g.log.Truncate(unwanted, saved, limit)
 	c.keptBytes = g.log.Size()
+}
+
+// unwanted returns how far no member lacks the log.
+func (g *Group) unwanted() uint64 {
+	if g.config.moving() || g.Alone() {
+		return 0 // the newcomer is not yet among everyone
+	}
+	return g.everyoneHas
 }
 
 // freeze leaves the checkpoint to Flush. Its caller may be a command's callback,

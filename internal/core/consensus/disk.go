@@ -3,6 +3,8 @@ package consensus
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/quayside/tidemark/internal/core/transfer"
 )
 
 // Disk is what all the groups of a node keep count of together, since they share its disk. Any lane may use it.
@@ -12,6 +14,12 @@ type Disk struct {
 	// downloader is the group that has been allowed a download while the disk is exhausted.
 	downloader atomic.Pointer[Group]
 	findings   findings
+	// These are for downloadTurn, downloadPace and archive.
+	downloadTurns atomic.Int32
+	downloadRate  downloadRate
+	archivedBytes atomic.Int64
+	// Allowance is for all the node's sources of pages.
+	Allowance transfer.Allowance
 
 	// These count the copies of the stores that this process has asked for, and those that have been made.
 	mutex       sync.Mutex
@@ -21,6 +29,9 @@ type Disk struct {
 
 // SavingBytes returns the memory of the checkpoints that wait for the disk, and of what is due behind them.
 func (d *Disk) SavingBytes() int64 { return d.savingBytes.Load() }
+
+// ArchivedBytes returns the size of the entries that are kept beyond the logs, for members that are away.
+func (d *Disk) ArchivedBytes() int64 { return d.archivedBytes.Load() }
 
 // Asides returns how many copies of the stores this process has begun.
 func (h *Host) Asides() int { return int(h.Disk.asidesBegun.Load()) }

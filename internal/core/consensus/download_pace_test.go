@@ -8,13 +8,13 @@ import (
 // settledPace returns the MiB a second of a download's last pages, if tripAt gives the time of a write at each pace.
 func settledPace(urgent bool, tripAt func(bytesPerSecond float64) time.Duration) float64 {
 	const settling, measured = 200, 1000
-	var pace downloadPace
+	pace := downloadPace{rate: new(downloadRate)}
 	var now, settledAt time.Duration
 	for page := range settling + measured {
 		if page == settling {
 			settledAt = now
 		}
-		now = max(now, pace.after(1<<20, urgent, tripAt(pace.bytesPerSecond), now))
+		now = max(now, pace.after(1<<20, urgent, tripAt(pace.rate.bytesPerSecond), now))
 	}
 	return measured / (now - settledAt).Seconds()
 }

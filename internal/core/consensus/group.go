@@ -116,6 +116,10 @@ type Host struct {
 	LogBytes           int // kept for a lagging member, which past this gets a snapshot
 	ChunkBytes         int // of entries or rows in one message
 	CheckpointInterval time.Duration
+	// These are as in node.Limits.
+	LargeRepairs    bool
+	ArchiveBytes    int64
+	DownloadsAtOnce int
 
 	// RegionalCommands counts those that the regional logs have applied, as a measure of the load.
 	RegionalCommands int
@@ -209,8 +213,10 @@ type Group struct {
 	reads        reads
 	checkpoints  checkpoints
 	weighing     *weighing
+	archive      *archive
 	snapshots    transfer.Source
 	download     *download
+	downloadTurn downloadTurn
 	downloadAt   time.Duration // the earliest at which one may start
 	room         peers.Room
 	sitsOutUntil time.Duration
@@ -266,6 +272,8 @@ func Open(host *Host, config Config) (*Group, error) {
 	g.diskCheck.group = g
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
 	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
+	g.snapshots.Allowance = &host.Disk.Allowance
+	g.downloadTurn = downloadTurn{taken: &host.Disk.downloadTurns, most: host.DownloadsAtOnce}
 	g.Place(config.Placement)
 	if !g.regional() {
 		g.snapshots.PageBytes *= 4 // each page costs a round trip between regions
@@ -292,8 +300,12 @@ func Open(host *Host, config Config) (*Group, error) {
 		g.lostDisks.keepVerdict()
 		g.diskCheck.open()
 	}
-	g.discardOtherGenerations()
+	interrupted, resuming := g.findBookmark()
+	g.discardOtherGenerations(resuming)
 	g.takeNewID()
+	if resuming {
+		g.resumeDownload(interrupted)
+	}
 	return g, nil
 }
 
@@ -318,6 +330,7 @@ func (g *Group) takeNewID() {
 		id: id, startedAt: g.Clock.Elapsed(), leader: topology.Nobody, rejoin: newRejoin(),
 	}
 	g.abandonDownload()
+	g.downloadTurn.giveUp()
 	g.noteReplaying()
 	// What was decided on the old history must not be applied to a new one.
 	s := &g.submissions
@@ -436,7 +449,7 @@ func (g *Group) Tick() {
 	if stall := g.Clock.Since(g.tickedAt); stall > 2*g.config.Heartbeat && !g.Peers.Resting() {
 		g.member.election.excuse(stall, g.Clock.Elapsed())
 	}
-	g.tickedAt, g.dirty = g.Clock.Elapsed(), g.dirty || g.Applying()
+	g.tickedAt, g.dirty = g.Clock.Elapsed(), g.dirty || g.Applying() || g.member.rejoin.replay.paused
 	if e := &g.member.election; g.Peers.Dozing(g.member.leader) && g.Clock.Since(e.spokeAt) < 3*peers.RestingBeat {
 		e.heardAt = g.Clock.Elapsed()
 	}
@@ -464,6 +477,7 @@ func (g *Group) Tick() {
 	g.tickRoom()
 	g.tickDownload()
 	g.tickWeighing()
+	g.tickArchive()
 	g.snapshots.Tick()
 	g.tickSubmissions()
 	g.tickReads()
@@ -474,6 +488,8 @@ func (g *Group) Tick() {
 func (g *Group) Flush() {
 	if g.dirty && g.member.raft != nil {
 		g.drain(true)
+	} else if g.dirty {
+		g.replayFetched()
 	}
 	g.dirty = false
 	g.forward()

@@ -67,7 +67,7 @@ func (s *Leftover) freeze(ready func(transfer.Frozen)) {
 		mark{version: g.version, applied: g.applied, voters: g.voters}.encode(&w)
 		row = w.Bytes
 	}
-	ready(transfer.Frozen{View: g.State.Freeze(), Prefix: space.Prefix, Header: row})
+	ready(frozenGeneration(g.State.Freeze(), space, row))
 }
 
 // Tick asks the log's members, until one of them releases the copy.

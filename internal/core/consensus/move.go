@@ -199,6 +199,7 @@ func (g *Group) Close() (failed bool) {
 	g.countUnsaved()
 	g.takeNewID()
 	g.returnRoom()
+	g.dropArchive()
 	g.forgetMemento()
 	g.diskCheck.close()
 	g.snapshots.Close()

@@ -46,6 +46,7 @@ const (
 // startRaft lets the member's ID speak, once its log is durable.
 func (g *Group) startRaft(term, commit uint64) {
 	m := g.member
+	m.rejoin.replay = fetchedReplay{}
 	m.raft, m.unapplied, m.leader, m.term, m.rejoin.starting = nil, nil, topology.Nobody, term, true
 	g.writes.after(func() {
 		if g.member == m {
@@ -162,7 +163,7 @@ func (g *Group) sendRaft(message *raftpb.Message) {
 	// A member whose disk has hung, that is fetching a snapshot, or that has no room to catch up, can help to commit nothing. If it went
 	// on answering heartbeats, a leader that needs it would think that it still has a majority.
 	to := machineOf(message.GetTo())
-	if to == g.self || to == topology.Nobody || recovery.IsVacant(message.GetTo()) || g.Peers.Hung(g.self) || g.download != nil || g.stranded {
+	if to == g.self || to == topology.Nobody || recovery.IsVacant(message.GetTo()) || g.Peers.Hung(g.self) || g.copying() || g.stranded {
 		return
 	}
 	// Two voters that have been cut off together may have been struck, and whatever they committed would be lost.

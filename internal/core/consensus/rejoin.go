@@ -50,6 +50,7 @@ type rejoin struct {
 	finished bool
 
 	comparison comparison
+	replay     fetchedReplay
 }
 
 func newRejoin() rejoin { return rejoin{answers: map[topology.NodeID]recovery.Answer{}} }
@@ -63,7 +64,8 @@ func (g *Group) adrift() bool {
 func (g *Group) tickRejoin() {
 	r := &g.member.rejoin
 	r.finished = r.finished || g.member.raft != nil && g.majorityOfVoters(g.sawSwapEnd)
-	if r.finished && !g.adrift() && !g.exhausted() {
+	mayWait := g.LargeRepairs && g.copying() // for a turn, which depends on the others' answers
+	if r.finished && !g.adrift() && !g.exhausted() && !mayWait {
 		clear(r.answers)
 		return
 	}
@@ -96,7 +98,7 @@ func (g *Group) answer() recovery.Answer {
 	a := recovery.Answer{
 		ID: m.id, Appends: m.appends, Promised: g.promised(), MapVersion: g.config.Version,
 		Last: g.log.Last(), Applied: g.applied, Leads: m.leader == g.self, Led: m.leader != topology.Nobody,
-		Disk: g.ownDisk(), Damaged: g.damaged(), Trusted: g.Trusted(), Lapsed: !g.upToDate, Copying: g.download != nil || g.stranded, Logged: g.loggedVoters(),
+		Disk: g.ownDisk(), Damaged: g.damaged(), Trusted: g.Trusted(), Lapsed: !g.upToDate, Copying: g.copying() || g.stranded, Logged: g.loggedVoters(),
 	}
 	a.Life, a.History, a.PromisedWith = g.memento.life, g.loggedHistory(), g.promisedWith()
 	a.Host = g.HostID
@@ -134,9 +136,9 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 			g.logger.Info("this member's ID was removed; taking a new one")
 			g.takeNewID()
 		}
-	case m.rejoin.starting || g.download != nil || !g.mayFollow(from, a):
+	case m.rejoin.starting || g.copying() || !g.mayFollow(from, a):
 	case a.Running.Lists(m.id):
-		if g.Clock.Elapsed() >= m.rejoin.fetchAt && !g.sitsOut() {
+		if g.Clock.Elapsed() >= m.rejoin.fetchAt && !g.sitsOut() && !m.rejoin.replay.paused {
 			g.fetch(from)
 		}
 	case a.Leads && !g.Peers.Hung(g.self):
@@ -260,9 +262,13 @@ func decodeSwap(data []byte) *raftpb.ConfChangeV2 {
 	return change
 }
 
-func (g *Group) applySwap(data []byte) {
-	change := decodeSwap(data)
-	g.voters = g.member.raft.ApplyConfChange(change)
+func (g *Group) applySwap(entry *raftpb.Entry) {
+	change := decodeSwap(entry.Data)
+	if g.member.raft != nil {
+		g.voters = g.member.raft.ApplyConfChange(change)
+	} else {
+		g.voters = confStateAfter(g.voters, entry)
+	}
 	if g.history = historyAfter(g.history, change, votersOf(g.voters)); len(change.Changes) > 0 && g.Leads() {
 		// A slow quorum may now need the newcomer, which must hear of this, fetch the log and answer a heartbeat.
 		g.member.leading.answersDueAt = g.Clock.Elapsed() + g.Slowness()

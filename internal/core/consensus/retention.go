@@ -2,14 +2,20 @@ package consensus
 
 import (
 	"bytes"
+	"math"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 // A member that lags gets entries or a snapshot, and should get whichever is less. A region that is cut off leaves three
 // members of each strong log behind. A flash sale passes LogBytes in two minutes, while the state may be many gigabytes.
 // So a strong log keeps entries for as long as they cost less than its state, which it weighs only as far as it must.
+// Past a bound, and past LogBytes in a regional log, the same goes for the entries that are moved to an archive.
+
+// copyLogMultiple bounds any log, in units of LogBytes. It is reached only during a snapshot or a move.
+const copyLogMultiple = 32
 
 // maxLogMultiple bounds that, in units of LogBytes. It covers a flash sale through a cut of a quarter of an hour.
 const maxLogMultiple = 8
@@ -18,7 +24,8 @@ const maxLogMultiple = 8
 // full load five logs took 16 to 28 s to replay what a snapshot of several times the size brought in 7.
 const entryWeight = 2
 
-// weighingLifetime is how long a finished weighing is believed. A log stays long for as long as a member is dead.
+// weighingLifetime is how long a finished weighing is believed, for each LogBytes of entries that it was worth.
+// A log stays long for as long as a member is dead.
 const weighingLifetime = 5 * time.Minute
 
 // weighing is a scan of the state that is under way, or has ended.
@@ -28,11 +35,24 @@ type weighing struct {
 	next       []byte // the first row that has not been counted, or nil after the last
 	reading    bool
 	readAt     time.Duration
+	// earlierBytes is what the weighing before this one came to, or zero.
+	earlierBytes int
+}
+
+// worth returns the most entries that could be cheaper than the state, as far as is known.
+func (w *weighing) worth() int {
+	switch {
+	case w.next == nil:
+		return w.bytes / entryWeight
+	case w.bytes <= w.earlierBytes && w.earlierBytes > 0:
+		return w.earlierBytes / entryWeight
+	}
+	return math.MaxInt
 }
 
 // bytesWorthKeeping returns how much of the log to keep for a member that lags.
 func (g *Group) bytesWorthKeeping() int {
-	if g.weighing == nil {
+	if g.weighing == nil || g.regional() {
 		return g.LogBytes
 	}
 	least := g.LogBytes
@@ -49,21 +69,30 @@ func (g *Group) leastKept() int { return min(g.LogBytes, checkpointBytes/2) }
 func (g *Group) tickWeighing() {
 	lead := min(g.LogBytes, 2*checkpointBytes) * 3 / 4
 	lagging := g.log.Size() >= lead || g.checkpoints.keptBytes >= g.leastKept()*3/4
-	if g.regional() || !lagging {
+	if g.regional() {
+		lagging = g.checkpoints.oneIsFarBehind
+	}
+	if !lagging && g.archive == nil {
 		g.weighing = nil
 		return
 	}
 	generation := g.log.Generation()
 	w := g.weighing
-	if w == nil || w.generation != generation || (w.next == nil && g.Clock.Since(w.readAt) > weighingLifetime) {
+	if w == nil || w.generation != generation {
 		w = &weighing{generation: generation, next: g.generation(generation).Prefix}
-		g.weighing = w
+	} else if w.next == nil && g.Clock.Since(w.readAt)/weighingLifetime > time.Duration(w.worth()/g.LogBytes) {
+		w = &weighing{generation: generation, next: g.generation(generation).Prefix, earlierBytes: w.bytes}
 	}
-	if w.reading || w.next == nil || w.bytes/entryWeight >= min(g.log.Size()+lead, maxLogMultiple*g.LogBytes) {
+	g.weighing = w
+	kept := min(g.log.Size()+lead, maxLogMultiple*g.LogBytes)
+	if g.archive != nil {
+		kept = max(kept, g.archive.bytes+lead)
+	}
+	if w.reading || w.next == nil || w.bytes/entryWeight >= kept {
 		return
 	}
 	w.reading = true
-	rest := disk.Span{Start: w.next, End: g.generation(generation).Span().End}
+	rest := disk.Span{Start: w.next, End: g.generation(generation).Sub(archiveSpace).Prefix}
 	var size int
 	var next []byte
 	disk.ScanLater(g.State, func() { size, next = weigh(g.State, rest, 4*g.ChunkBytes) }, func() {
@@ -72,6 +101,60 @@ func (g *Group) tickWeighing() {
 		w.reading = false
 		w.readAt = g.Clock.Elapsed()
 	})
+}
+
+// longestLog returns the size past which the log drops entries that a member lacks, unless a copy is under way.
+func (g *Group) longestLog() int {
+	if g.regional() {
+		return g.LogBytes
+	}
+	return maxLogMultiple * g.LogBytes
+}
+
+// reviewArchive follows each checkpoint. There is an archive from well before the log would drop what a member lacks, until none lacks much.
+func (g *Group) reviewArchive() {
+	c, unwanted := &g.checkpoints, g.unwanted()
+	c.oneIsFarBehind = g.repairsInLarge() && g.log.Within(c.saved, g.longestLog()/2) > unwanted
+	worth := math.MaxInt
+	if g.weighing != nil {
+		worth = g.weighing.worth()
+	}
+	keepsUp := g.log.Size() <= max(copyLogMultiple*g.LogBytes, 4*checkpointBytes)
+	if !c.oneIsFarBehind || worth <= g.longestLog() || !keepsUp || g.Peers.Room(g.self) != peers.Ample {
+		g.dropArchive()
+		return
+	}
+	if g.archive != nil {
+		g.archive.trim(unwanted, worth)
+	} else if g.CaughtUp() && g.log.Size() >= g.longestLog()/2 {
+		g.logger.Info("archiving the log for a member that lags")
+		g.Counters["logs archived"]++
+		space := g.generation(g.log.Generation()).Sub(archiveSpace)
+		g.archive = newArchive(g.State, space, &g.Disk.archivedBytes, g.log.Base())
+	}
+}
+
+func (g *Group) tickArchive() {
+	a := g.archive
+	if a == nil {
+		return
+	}
+	if g.Peers.Room(g.self) != peers.Ample || !g.log.Holds(a.end()) {
+		g.dropArchive()
+		return
+	}
+	excess := g.Disk.archivedBytes.Load() - g.ArchiveBytes
+	if excess > 0 {
+		a.trim(0, a.bytes-int(excess))
+	}
+	a.extend(g.log, g.checkpoints.saved, 4*g.ChunkBytes)
+}
+
+func (g *Group) dropArchive() {
+	if g.archive != nil {
+		g.archive.close()
+		g.archive = nil
+	}
 }
 
 // weigh counts about enoughBytes of rows, and returns the key of the next, if there is one.

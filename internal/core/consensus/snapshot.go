@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
@@ -36,6 +37,8 @@ type download struct {
 	mending bool
 	// trading means that it was begun while the member sat out, in order to free room.
 	trading bool
+	// long means that it has a turn, and resumed that an earlier process began it, which makes it early.
+	long, resumed bool
 
 	// Pages that come during one write go together in the next, since a busy
 	// store takes much the same time over a small write as over a large one.
@@ -48,8 +51,12 @@ type download struct {
 
 func (g *Group) freezeForSnapshot(ready func(transfer.Frozen)) {
 	g.freeze(func(view disk.View, generation uint64, mark []byte) {
-		ready(transfer.Frozen{View: view, Prefix: g.generation(generation).Prefix, Header: mark})
+		ready(frozenGeneration(view, g.generation(generation), mark))
 	})
+}
+
+func frozenGeneration(view disk.View, generation disk.Space, mark []byte) transfer.Frozen {
+	return transfer.Frozen{View: view, Prefix: generation.Prefix, End: generation.Sub(archiveSpace).Prefix, Header: mark}
 }
 
 // onPageRequest lets a leader outlast a short copy by a voter that its slow quorum may need. That voter is silent while it copies,
@@ -97,32 +104,82 @@ func (g *Group) onSnapshotOffer(from topology.NodeID, offer *raftpb.Message) {
 }
 
 func (g *Group) startDownload(from topology.NodeID, term uint64) (started bool) {
-	if started = g.download == nil && g.mayStartDownload(); started {
-		g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
-		ask := func(request transfer.Request) { g.send(from, pageRequestMessage, request.Encode) }
-		g.download = &download{from: from, term: term, startedAt: g.Clock.Elapsed(), pull: transfer.Start(g.Random.Uint64(), g.Clock, ask)}
-		g.download.trading = g.sitsOut()
+	if g.copying() || !g.mayStartDownload() {
+		return false
 	}
-	return started
+	g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
+	d := &download{from: from, term: term, startedAt: g.Clock.Elapsed(), trading: g.sitsOut(), pace: g.newPace()}
+	d.pull = transfer.Start(g.Random.Uint64(), g.Clock, g.askerOf(from))
+	g.Widen(d.pull, from)
+	g.download = d
+	return true
+}
+
+func (g *Group) newPace() downloadPace {
+	if g.LargeRepairs {
+		return downloadPace{rate: &g.Disk.downloadRate}
+	}
+	return downloadPace{rate: new(downloadRate)}
+}
+
+func (g *Group) askerOf(source topology.NodeID) func(transfer.Request) {
+	return func(request transfer.Request) { g.send(source, pageRequestMessage, request.Encode) }
+}
+
+func (h *Host) tripTo(source topology.NodeID) func() time.Duration {
+	return func() time.Duration { return h.Peers.RoundTrip(source) }
+}
+
+// repairsInLarge reports whether every member knows of windows and archives.
+func (h *Host) repairsInLarge() bool { return h.LargeRepairs && h.Peers.Version() >= version.Fifth }
+
+// Widen gives a copy a window, if its source can be trusted to know of those.
+func (h *Host) Widen(pull *transfer.Pull, source topology.NodeID) {
+	if h.repairsInLarge() {
+		pull.Widen(h.tripTo(source))
+	}
 }
 
 func (g *Group) tickDownload() {
+	g.tickTurn()
 	if d := g.download; d != nil && (!d.pull.Tick() || g.sourceGone(d)) {
 		g.abandonDownload()
-	} else if d != nil && d.restUntil != 0 && d.restUntil <= g.Clock.Elapsed() && d.stagedPages < mostStagedPages {
+	} else if d != nil {
+		g.endRest(d)
+	}
+}
+
+// endRest asks for the next page if it is time, and there is room for it.
+func (g *Group) endRest(d *download) {
+	if d.restUntil != 0 && d.restUntil <= g.Clock.Elapsed() && d.stagedPages < mostStagedPages {
 		d.restUntil = 0
 		d.pull.Continue()
+		g.takeEarlyPages(d)
+	}
+}
+
+func (g *Group) takeEarlyPages(d *download) {
+	for g.download == d {
+		page, found := d.pull.Early()
+		if !found {
+			return
+		}
+		g.takePage(d, page)
 	}
 }
 
 // sourceGone is slower to say so the more there is to lose by starting again.
 func (g *Group) sourceGone(d *download) bool {
+	if d.resumed && d.pages == 0 { // this process may have yet to hear from it
+		return false
+	}
 	return g.Peers.Silence(d.from) > 8*g.config.Heartbeat+g.Clock.Since(d.startedAt)/4
 }
 
 func (g *Group) abandonDownload() {
 	if g.download != nil {
 		g.download = nil
+		g.downloadTurn.giveUp()
 		g.discard(g.generation(g.log.Generation() + 1))
 	}
 }
@@ -134,8 +191,14 @@ func (g *Group) discard(generation disk.Space) {
 }
 
 func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
-	d := g.download
-	if d == nil || !d.pull.Accept(&page) {
+	if d := g.download; d != nil {
+		g.takePage(d, page)
+		g.takeEarlyPages(d)
+	}
+}
+
+func (g *Group) takePage(d *download, page transfer.Page) {
+	if !d.pull.Accept(&page) {
 		return
 	}
 	snapshot, err := decodeMark(page.Header, g.Peers.Newest())
@@ -148,6 +211,9 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 		return
 	}
 	if d.bytes += uint64(len(page.Rows)); !g.checkRoomForDownload() {
+		return
+	}
+	if g.LargeRepairs && !d.long && d.pages >= pagesWithoutTurn && len(page.Next) > 0 && !g.takeTurn(d) {
 		return
 	}
 	if d.stagedPages++; d.staged == nil {
@@ -163,7 +229,7 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 		}
 	})
 	now := g.Clock.Elapsed()
-	nextAt := d.pace.after(len(page.Rows), !d.early, max(g.Peers.DurableTrip(g.self), g.Peers.DurableTrip(d.from)), now)
+	nextAt := d.pace.after(len(page.Rows), !d.early || d.resumed, max(g.Peers.DurableTrip(g.self), g.Peers.DurableTrip(d.from)), now)
 	switch {
 	case len(page.Next) == 0:
 		d.whole = &snapshot
@@ -178,11 +244,24 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 	}
 }
 
+// takeTurn gives up the download if it must wait for one.
+func (g *Group) takeTurn(d *download) bool {
+	d.long = g.downloadTurn.take(!g.spared(), g.Clock.Elapsed())
+	if !d.long {
+		g.logger.Info("waiting for other snapshots to end")
+		g.Counters["snapshots that waited for a turn"]++
+		g.abandonDownload()
+		g.downloadTurn.awaited = true
+	}
+	return d.long
+}
+
 func (d *download) worthWriting() bool {
 	return d.staged != nil && (d.whole != nil || d.stagedPages >= min(d.pages/stagedShare, mostStagedPages))
 }
 
 func (g *Group) writeStaged(d *download) {
+	g.stageBookmark(d)
 	batch := d.staged
 	d.staged, d.stagedPages, d.writing = nil, 0, true
 	g.State.Write(batch, func() {
@@ -207,6 +286,7 @@ func (g *Group) checkAndInstall(d *download) {
 		return
 	}
 	g.download = nil
+	g.downloadTurn.giveUp()
 	g.install(*d.whole, d)
 }
 
@@ -227,8 +307,9 @@ func (g *Group) needs(snapshot mark) bool {
 		return g.mendedBy(snapshot.applied)
 	}
 	if g.download.early { // any history will do, as an old disk would
-		ofLoneVoter := g.hasLoneVoter(snapshot.voters) && g.precedes(snapshot.history, snapshot.applied)
-		replaces := g.download.ofLeftover || ofLoneVoter || g.log.Last() == raftlog.Genesis
+		wasWanted := g.download.resumed || g.hasLoneVoter(snapshot.voters)
+		continues := wasWanted && g.precedes(snapshot.history, snapshot.applied)
+		replaces := g.download.ofLeftover || continues || g.log.Last() == raftlog.Genesis
 		return m.raft == nil && !m.rejoin.starting && replaces
 	}
 	listed := votersOf(snapshot.voters).Lists(m.id)
@@ -266,6 +347,10 @@ func (g *Group) install(snapshot mark, from *download) {
 	g.Counters["snapshots installed"]++
 	if from.early {
 		m.rejoin.copied = true
+		return
+	}
+	// The leader's log may no longer reach back so far. A fetch can use an archive, or the log that the source has kept.
+	if from.long && m.raft == nil {
 		return
 	}
 	m.rejoin.since = snapshot.applied

@@ -103,6 +103,13 @@ func historyAfter(history recovery.History, change *raftpb.ConfChangeV2, voters 
 	return history.Swapping(lives, hosts, voters)
 }
 
+// confStateAfter gives what Raft would, for a member that does not run it yet.
+func confStateAfter(state *raftpb.ConfState, entry *raftpb.Entry) *raftpb.ConfState {
+	voters := afterChange(votersOf(state), entry)
+	incoming := slices.Compact(slices.Sorted(slices.Values(voters.Incoming)))
+	return &raftpb.ConfState{Voters: incoming, VotersOutgoing: voters.Outgoing, AutoLeave: new(len(voters.Outgoing) > 0)}
+}
+
 func afterChange(voters recovery.Voters, entry *raftpb.Entry) recovery.Voters {
 	if entry.GetType() != raftpb.EntryConfChangeV2 {
 		return recovery.DecodeVoters(wire.NewReader(entry.Data[1:]))

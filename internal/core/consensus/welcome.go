@@ -26,22 +26,42 @@ func (g *Group) onFetch(from topology.NodeID, f fetch) {
 	if g.member.raft == nil || !votersOf(g.voters).Lists(f.id) {
 		return
 	}
-	if w := g.welcomeFor(f, g.applied); w.base.Index < w.target.Index && g.log.Evicted(w.base.Index+1) {
-		g.welcomeFromDisk(from, w)
-		return
+	w := g.welcomeFor(f, g.applied)
+	switch archived, found := g.archivedFor(f); {
+	case found:
+		w.base = archived
+		g.welcomeFromDisk(from, w, func(done func([]*raftpb.Entry)) { g.archive.readLater(archived, done) })
+	case w.base.Index < w.target.Index && g.log.Evicted(w.base.Index+1):
+		g.welcomeFromDisk(from, w, func(done func([]*raftpb.Entry)) {
+			g.log.EntriesLater(w.base.Index+1, w.target.Index+1, g.snapshots.PageBytes, done)
+		})
+	default:
+		g.send(from, welcomeMessage, g.entriesFor(f, g.applied).encode)
 	}
-	g.send(from, welcomeMessage, g.entriesFor(f, g.applied).encode)
+}
+
+// archivedFor returns the latest point of a newcomer's that the archive continues, unless the log has one.
+func (g *Group) archivedFor(f fetch) (base raftlog.Point, found bool) {
+	if g.archive == nil || slices.ContainsFunc(f.held[:], g.log.Holds) {
+		return base, false
+	}
+	for _, offered := range f.held {
+		if offered.Index > base.Index && g.archive.continues(offered) {
+			base = offered
+		}
+	}
+	return base, base.Index > 0
 }
 
 // welcomeFromDisk reads a welcome's entries in the background, one page at a time for each machine. A newcomer lacks
 // all that was written while it was away, and if the core read that, its clients and its heartbeats would wait.
-func (g *Group) welcomeFromDisk(to topology.NodeID, w welcome) {
+func (g *Group) welcomeFromDisk(to topology.NodeID, w welcome, read func(done func([]*raftpb.Entry))) {
 	m := g.member
 	if slices.Contains(m.readingFor, to) {
 		return
 	}
 	m.readingFor = append(m.readingFor, to)
-	g.log.EntriesLater(w.base.Index+1, w.target.Index+1, g.snapshots.PageBytes, func(entries []*raftpb.Entry) {
+	read(func(entries []*raftpb.Entry) {
 		m.readingFor = slices.DeleteFunc(m.readingFor, func(machine topology.NodeID) bool { return machine == to })
 		if w.entries = entries; g.member == m && !g.closed && len(entries) > 0 {
 			g.send(to, welcomeMessage, w.encode)
@@ -74,13 +94,16 @@ func (g *Group) onWelcome(from topology.NodeID, w welcome) {
 		g.onComparison(a, w)
 		return
 	}
-	if w.id != m.id || m.raft != nil || m.rejoin.starting || g.download != nil || g.sitsOut() {
+	if w.id != m.id || m.raft != nil || m.rejoin.starting || g.copying() || g.sitsOut() {
 		return
 	}
 	had := m.rejoin.fetched
 	if !g.reaches(w.target) {
 		if !g.reaches(w.base) {
-			g.startDownload(from, w.term)
+			// A replay passes the base of a page that comes twice, and another member may have a shorter archive.
+			if !m.rejoin.replay.lively(g.Clock.Elapsed()) {
+				g.startDownload(from, w.term)
+			}
 			return
 		}
 		fresh := slices.IndexFunc(w.entries, func(entry *raftpb.Entry) bool { return !g.log.Holds(pointOf(entry)) })
@@ -91,6 +114,7 @@ func (g *Group) onWelcome(from topology.NodeID, w welcome) {
 			m.rejoin.fetched = pointOf(w.entries[count-1])
 		}
 	}
+	g.renewTarget()
 	// Any target for this ID will do. To chase the latest would never end while over a page is written in each round trip.
 	if first := &m.rejoin.firstTarget; first.Index == 0 || first.Index < g.applied.Index {
 		*first = w.target
@@ -101,7 +125,7 @@ func (g *Group) onWelcome(from topology.NodeID, w welcome) {
 		// A page that was asked for twice comes twice. If both copies asked for the next, so would every later page.
 		if m.rejoin.fetched != had {
 			m.rejoin.notePage(g.Clock.Elapsed())
-			g.fetch(from)
+			g.fetchNext(from)
 		}
 		return
 	}

@@ -71,7 +71,7 @@ type Directory struct {
 	*consensus.Host
 	layout    *topology.Map
 	node      Node
-	deadAfter time.Duration
+	deadAfter func() time.Duration
 
 	changing            atomic.Bool
 	refusedFloor        version.Number
@@ -128,7 +128,7 @@ func decode(encoded []byte, known *topology.Map) *topology.Map {
 
 // New returns the directory of a node that has acted on layout. A node that its
 // region has not heard from for deadAfter has its replicas rebuilt elsewhere.
-func New(host *consensus.Host, layout *topology.Map, node Node, deadAfter time.Duration) *Directory {
+func New(host *consensus.Host, layout *topology.Map, node Node, deadAfter func() time.Duration) *Directory {
 	d := &Directory{Host: host, layout: layout, node: node, deadAfter: deadAfter}
 	d.changing.Store(true)
 	d.planner.reports = map[topology.NodeID]report{}

@@ -81,9 +81,9 @@ func (d *Directory) report() {
 func (d *Directory) patienceWith(id topology.NodeID) time.Duration {
 	const whileDraining = 15 * time.Second
 	if d.layout.Nodes[id].State == topology.Draining && len(d.layout.Held(id)) > 0 {
-		return min(d.deadAfter, whileDraining)
+		return min(d.deadAfter(), whileDraining)
 	}
-	return d.deadAfter
+	return d.deadAfter()
 }
 
 func decodeReport(r *wire.Reader) report {
@@ -168,12 +168,19 @@ func (d *Directory) plan(register Register) {
 	p.offering = true
 	d.Change(func(next *topology.Map) error {
 		judged, finished := d.judgeNodes(next), d.finishMoves(next)
-		if placement.Improve(next) || judged || finished {
+		if placement.ImproveBy(next, d.movesAtOnce()) || judged || finished {
 			return nil
 		}
 		p.settled = d.layout.Version
 		return errNothingToDo
 	}, func(error) { p.offering = false })
+}
+
+func (d *Directory) movesAtOnce() int {
+	if d.LargeRepairs {
+		return d.DownloadsAtOnce
+	}
+	return 1
 }
 
 // judgeNodes calls a node dead when most of its region says so, and alive again when most of the living do.

@@ -75,6 +75,8 @@ type Config struct {
 	Uptime time.Duration
 	// Newest, unless zero, stands in for version.Newest, so that a simulated machine can run another release.
 	Newest version.Number
+	// StoredBytes, unless nil, returns the size of the state store. It lengthens Limits.DeadAfter for a machine that holds much.
+	StoredBytes func() int64
 	// CopyStores keeps a copy of both stores where an operator can find it, and then calls done as an event of the core.
 	// A node that was struck waits for that before it gives up any of its logs.
 	CopyStores func(done func())
@@ -105,6 +107,14 @@ type Limits struct {
 	// Braids lets a pipeline's writes to different shards share a commit, which makes it several times as fast where one lane leads them.
 	// It is off until it has been tried on real processes, and must be the same on all of a region's nodes. See journal/pipelined-writes.md.
 	Braids bool
+	// LargeRepairs is for shards of many gigabytes. Copies keep a window in flight, take turns, share one pace and outlive a restart,
+	// a node takes several replicas at once, and a long absence is made up from archived logs. It is off until it has been
+	// tried on real processes by someone who did not write it; turn it on then. See journal/large-repairs.md.
+	LargeRepairs bool
+	// ArchiveBytes bounds those archives, for all the node's logs together.
+	ArchiveBytes int64
+	// DownloadsAtOnce bounds a node's long snapshots, and its moves. Each has one reader at its source and one writer here.
+	DownloadsAtOnce int
 }
 
 // DefaultLimits suits a machine with 2 GiB to spare.
@@ -124,6 +134,8 @@ func DefaultLimits() Limits {
 		OnceWindow:         20 * time.Minute, // the 15 that are promised, and LongestAttempt for a last repeat
 		DeadAfter:          10 * time.Minute,
 		TombstoneGrace:     5 * time.Second,
+		ArchiveBytes:       1 << 30,
+		DownloadsAtOnce:    4,
 	}
 }
 

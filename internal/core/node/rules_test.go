@@ -29,6 +29,7 @@ var sharedWithReaders = map[string][]string{
 	"core/consensus": {"sync", "sync/atomic"},
 	"core/stream":    {"sync"},
 	"core/directory": {"sync/atomic"},
+	"core/transfer":  {"sync/atomic"},
 	"core/replica":   {"sync/atomic"},
 }
 

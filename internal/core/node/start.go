@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
@@ -55,11 +56,22 @@ func New(config Config, now Time) (*Node, error) {
 		n.LogLost = false // a replica that moves here later has lost nothing
 	}
 	keeper := first.LaneOf(directory.Shard)
-	all.directory = directory.New(keeper.Host.Host, keeper.Cluster, holdings{keeper}, config.Limits.DeadAfter)
+	all.directory = directory.New(keeper.Host.Host, keeper.Cluster, holdings{keeper}, config.deadAfter)
 	for _, n := range all.lanes {
 		n.followPostedMap()
 	}
 	return first, nil
+}
+
+// deadAfter is how long a silent machine is waited for. To give up on one costs a copy of all that it holds, which is about
+// what this one does. So it is given as long as that would take at a refill's slowest, within bounds.
+func (c *Config) deadAfter() time.Duration {
+	const slowestBytesPerSecond, longest = 64 << 20, 90 * time.Minute
+	if !c.Limits.LargeRepairs || c.StoredBytes == nil {
+		return c.Limits.DeadAfter
+	}
+	copying := time.Duration(c.StoredBytes()/slowestBytesPerSecond) * time.Second
+	return max(c.Limits.DeadAfter, min(copying, longest))
 }
 
 func newShared(config Config, layout *topology.Map, now Time) *shared {
@@ -111,7 +123,8 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 			Mementos: all.mementos, SaveMemento: all.saveMemento, LogLost: config.LogLost,
 			LiftStrike: n.liftStrike, CopyStores: n.copyStores, AskRemoved: n.askRemoved,
 			LogBytes: limits.LogBytes, ChunkBytes: limits.ChunkBytes, CheckpointInterval: limits.CheckpointInterval,
-			Braids: limits.Braids,
+			Braids:       limits.Braids,
+			LargeRepairs: limits.LargeRepairs, ArchiveBytes: limits.ArchiveBytes, DownloadsAtOnce: limits.DownloadsAtOnce,
 		},
 		Cluster: own.Map, Frontier: frontier.New(own.Map, others, own.Clock), Cache: n.newCache(random),
 		SpanWrites: limits.SpanWrites, LeapWrites: limits.LeapWrites, SpanBytes: limits.SpanBytes,

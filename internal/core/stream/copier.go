@@ -64,6 +64,7 @@ func newCopier(e *Exchange, source topology.NodeID, from []byte, rewinds regiona
 	c.pull = transfer.StartAt(from, c.id, e.Clock, func(request transfer.Request) {
 		e.send(source, pageRequestMessage, request.Encode)
 	})
+	e.Widen(c.pull, source)
 	return c
 }
 
@@ -93,6 +94,15 @@ func (c *copier) onPage(page transfer.Page) {
 		c.commit(regional.ForeseeIDs(c.id, page))
 	case takingRows:
 		c.takeRows(page)
+	}
+}
+
+// continueAt asks for the source's next page, which may have come already.
+func (c *copier) continueAt(from []byte) {
+	c.pull.ContinueAt(from)
+	page, found := c.pull.Early()
+	if found {
+		c.onPage(page)
 	}
 }
 
@@ -129,7 +139,7 @@ func (c *copier) onCommitted() {
 		if c.unfinished {
 			c.takeRows(c.page)
 		} else {
-			c.pull.ContinueAt(c.page.Next)
+			c.continueAt(c.page.Next)
 		}
 	case takingOwnRows:
 		switch {
@@ -167,7 +177,7 @@ func (c *copier) open(first transfer.Page) {
 func (c *copier) seekIDs() {
 	if from, needed := c.exchange.Machine.ForeseeFrom(); needed {
 		c.phase = takingIDs
-		c.pull.ContinueAt(from)
+		c.continueAt(from)
 		return
 	}
 	c.phase = takingRows

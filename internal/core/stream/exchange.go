@@ -131,6 +131,7 @@ func New(config Config) *Exchange {
 	e := &Exchange{Config: config, Host: config.Group.Host, address: peers.Address{Channel: peers.Stream, Shard: config.Shard}}
 	e.region = config.Cluster.Nodes[e.Peers.Self()].Region
 	e.source = transfer.Source{Clock: e.Clock, Store: e.State, PageBytes: 4 * e.ChunkBytes, Freeze: e.freezeTable, Send: e.sendPage}
+	e.source.Allowance = &e.Disk.Allowance
 	return e
 }
 

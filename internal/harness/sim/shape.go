@@ -151,6 +151,16 @@ func (s *Shape) drawSpans(random *rand.Rand, always bool) {
 	}
 }
 
+// drawLargeRepairs has snapshots take many pages, and logs outgrow their bound long before they outweigh their state.
+func (s *Shape) drawLargeRepairs(random *rand.Rand) {
+	s.Limits.LargeRepairs = true
+	s.Limits.DownloadsAtOnce = pick(random, 1, 1, 2, 4)
+	shrink(random, 0.8, &s.Limits.ChunkBytes, 100, 400)
+	shrink(random, 0.8, &s.Limits.LogBytes, 256, 2<<10)
+	shrink(random, 0.8, &s.Limits.CheckpointInterval, 20*time.Millisecond, 300*time.Millisecond)
+	shrink(random, 0.2, &s.Limits.ArchiveBytes, 1<<10, 32<<10)
+}
+
 func shrink[N ~int | ~int64](random *rand.Rand, chance float64, limit *N, least, most N) {
 	if random.Float64() < chance {
 		*limit = spread(random, least, most)

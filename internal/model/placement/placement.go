@@ -3,7 +3,7 @@
 //
 // In order of priority it empties the nodes that are dead or draining, parts a
 // shard's copies that share a rack, and evens out replicas and then leaders.
-// It moves nothing else, and gives each node one new replica at a time.
+// It moves nothing else, and gives each node only a few new replicas at a time.
 package placement
 
 import (
@@ -14,10 +14,14 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// Improve starts what moves it can in a map, and reports whether it changed anything.
-func Improve(layout *topology.Map) (changed bool) {
+// Improve is ImproveBy for one replica at a time.
+func Improve(layout *topology.Map) (changed bool) { return ImproveBy(layout, 1) }
+
+// ImproveBy starts what moves it can in a map, and reports whether it changed anything.
+// It gives no replica to a node that already has atOnce of shards that are moving.
+func ImproveBy(layout *topology.Map, atOnce int) (changed bool) {
 	for region := range hlc.Region(hlc.Regions) {
-		p := newPlan(layout, region)
+		p := newPlan(layout, region, atOnce)
 		if len(layout.Shards[0].Rosters[region]) == topology.CopiesPerRegion {
 			p.eachSeat(p.vacateUnusable)
 			p.eachSeat(p.partRacks)
@@ -35,21 +39,30 @@ type plan struct {
 	region   hlc.Region
 	usable   []topology.NodeID
 	replicas map[topology.NodeID]int
-	busy     map[topology.NodeID]bool // sending or receiving a shard
+	atOnce   int
+	busy     map[topology.NodeID]int // how many shards it is sending or receiving
 	// busyHere leaves out the shards that are moving in another region too. Those may be done here, and waiting there.
-	busyHere map[topology.NodeID]bool
+	busyHere map[topology.NodeID]int
 	changed  bool
 }
 
-func newPlan(layout *topology.Map, region hlc.Region) *plan {
-	p := &plan{Map: layout, region: region, replicas: map[topology.NodeID]int{}, busy: map[topology.NodeID]bool{}, busyHere: map[topology.NodeID]bool{}}
+func newPlan(layout *topology.Map, region hlc.Region, atOnce int) *plan {
+	p := &plan{
+		Map: layout, region: region, atOnce: atOnce,
+		replicas: map[topology.NodeID]int{}, busy: map[topology.NodeID]int{}, busyHere: map[topology.NodeID]int{},
+	}
 	p.usable = slices.DeleteFunc(layout.NodesIn(region), func(id topology.NodeID) bool { return !layout.Nodes[id].Usable() })
 	for index, shard := range layout.Shards {
 		moving := len(layout.HoldersIn(topology.ShardID(index), region)) > len(shard.Rosters[region])
 		abroad := slices.ContainsFunc(shard.Leaving, func(id topology.NodeID) bool { return layout.Nodes[id].Region != region })
 		for _, id := range shard.Rosters[region] {
 			p.replicas[id]++
-			p.busy[id], p.busyHere[id] = p.busy[id] || moving, p.busyHere[id] || moving && !abroad
+			if moving {
+				p.busy[id]++
+			}
+			if moving && !abroad {
+				p.busyHere[id]++
+			}
 		}
 	}
 	return p
@@ -75,7 +88,7 @@ func (p *plan) eachSeat(visit func(seat)) {
 // vacateUnusable does not wait for a move under way if the holder is dead, since that move may be waiting for it.
 func (p *plan) vacateUnusable(s seat) {
 	holder := p.Nodes[s.holder]
-	if heir := p.heir(s); !holder.Usable() && heir != topology.Nobody && (holder.Dead && (len(s.shard.Leaving) > 0 || !p.busyHere[heir]) || p.free(s, heir)) {
+	if heir := p.heir(s); !holder.Usable() && heir != topology.Nobody && (holder.Dead && (len(s.shard.Leaving) > 0 || p.busyHere[heir] < p.atOnce) || p.free(s, heir)) {
 		p.move(s, heir)
 	}
 }
@@ -96,7 +109,7 @@ func (p *plan) evenReplicas(s seat) {
 }
 
 func (p *plan) free(s seat, heir topology.NodeID) bool {
-	return len(s.shard.Leaving) == 0 && !p.busy[heir]
+	return len(s.shard.Leaving) == 0 && p.busy[heir] < p.atOnce
 }
 
 func (p *plan) rackMates(s seat, id topology.NodeID) (count int) {
@@ -138,7 +151,9 @@ func (p *plan) move(s seat, heir topology.NodeID) {
 	s.shard.Since = p.Version
 	p.replicas[s.holder]--
 	p.replicas[heir]++
-	p.busy[heir], p.busyHere[heir], p.changed = true, true, true
+	p.busy[heir]++
+	p.busyHere[heir]++
+	p.changed = true
 }
 
 // evenLeaders waits until nothing is moving, or leaders would change at every step.

@@ -276,6 +276,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, limits.BacklogBytes)
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
 	limits.Braids = braids()
+	storedBytes := h.sizeRepairs(&limits)
 	setMemoryPolicy()
 	ensureThreads(len(h.lanes))
 	tuning.CalmMonitor()
@@ -298,7 +299,8 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	err = h.startLanes(node.Config{
 		Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve,
-		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, OnServed: h.noteServed,
+		StoredBytes: storedBytes,
+		HostID:      recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, OnServed: h.noteServed,
 		Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
 		CheckWrite: func(request *command.Request) *command.Error {
 			return h.guard.Policy().CheckLevel(request, request.Key)

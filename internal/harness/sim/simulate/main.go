@@ -38,6 +38,9 @@ var (
 	// --spans puts every fault at a step of a span, which other seeds do only by luck. It is off so that most seeds try
 	// faults at any moment. Turn it on after a change to streams or recovery. See journal/spans.md.
 	spans = flag.Bool("spans", false, "aim each fault at a step of the merged spans that heal a cut")
+	// --large-repairs tries node.Limits.LargeRepairs, and is off for as long as that is. Turn it on after a change to
+	// snapshots or rejoining. See journal/large-repairs.md.
+	largeRepairs = flag.Bool("large-repairs", false, "repair as for large shards: with windows, turns and archived logs")
 	// --lasting checks availability too, which faults that pass cannot; how much more that finds was not measured. It is
 	// off because such a run takes longer. Turn it on after a change to elections, recovery or timeouts. See
 	// journal/liveness.md.
@@ -65,6 +68,7 @@ func simulate() (passed bool) {
 	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Moves: *moves, Lasting: *lasting, Partial: *lasting && *partial}
 	options.Upgrades = *upgrades
 	options.Spans = *spans
+	options.LargeRepairs = *largeRepairs
 	options.Lanes = *lanes
 	if *lasting && *moves {
 		log.Fatal("--lasting makes moves of its own, and could not judge others; leave out --moves")
