@@ -1,28 +1,39 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"os/exec"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/quayside/tidemark/internal/harness/bench/report"
 )
 
-// replacement times the return of a node that has lost its disk, and moves of shards to it.
+// replacement times the return of a node that has lost its disk or been away, and moves of shards to it.
 type replacement struct {
 	rig
 	rates []int
 	move  bool
-	under time.Duration
+	// missedWrites, unless zero, is how many listings are rewritten while the node is away. It then keeps its disk.
+	missedWrites int
+	under        time.Duration
 }
 
 func replaceCommand() *cobra.Command {
 	r := new(replacement)
 	command := &cobra.Command{
-		Use: "replace", Short: "Empty one node, and time its refill from the others of its region",
+		Use: "replace", Short: "Empty or stop one node, and time its repair from the others of its region",
 		RunE: func(command *cobra.Command, _ []string) error {
 			if r.move {
 				return r.run(command.Context(), 4, r.tryAll)
@@ -32,9 +43,12 @@ func replaceCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	r.addFlags(flags, 1_000_000, "1-8", "9-31")
+	flags.IntVar(&r.shards, "shards", 0, "the cluster's shards (default two for each node of a region)")
+	flags.StringVar(&r.dataFlags, "data", "", "more `flags` for tidemark bench that shape the data")
 	flags.IntSliceVar(&r.rates, "rates", []int{0, 100_000}, "the cluster's requests a second meanwhile")
 	flags.BoolVar(&r.move, "move", false, "with four nodes in a region, drain one and add it again")
-	flags.DurationVar(&r.under, "duration", 10*time.Second, "how long requests are measured, from the refill's start")
+	flags.IntVar(&r.missedWrites, "miss", 0, "keep the node's disk, and rewrite this many listings while it is stopped")
+	flags.DurationVar(&r.under, "duration", 10*time.Second, "how long requests are measured, from the repair's start")
 	return command
 }
 
@@ -51,33 +65,72 @@ func (r *replacement) tryAll(ctx context.Context) error {
 	return err
 }
 
+// calm is for how long requests are measured before the repair.
+const calm = 3 * time.Second
+
 func (r *replacement) try(ctx context.Context, rate int) error {
-	const warmUp = 3 * time.Second
-	err := r.empty(ctx)
+	err := r.harm(ctx)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if rate > 0 {
+		const warmUp = 2 * time.Second
 		start := time.Now().Add(3 * time.Second).Truncate(time.Second)
-		flags := fmt.Sprintf("--rate %d --start-at %d --warm-up %v --duration %v", rate, start.Unix(), warmUp, r.under)
-		for _, region := range []string{"us", "eu", "ap"} { // the generator never retries, so it must avoid the subject
+		flags := fmt.Sprintf("--generator 0 --start-at %d --warm-up %v --duration %v", start.Unix(), warmUp, calm+r.under)
+		for _, region := range []string{"us", "eu", "ap"} { // the generator never retries, so it must avoid a node that is stopped
 			flags += fmt.Sprintf(" --addresses %s=%s,%s", region, r.node(region+"-2").Addr, r.node(region+"-3").Addr)
 		}
-		group.Go(func() error {
-			outcome, err := r.offer(ctx, flags)
-			if err == nil {
-				fmt.Printf("%d ops/s meanwhile: %s\n", rate, weakLatencies(outcome))
-			}
-			return err
-		})
-		sleep(ctx, time.Until(start.Add(warmUp)))
+		group.Go(func() error { return r.shop(ctx, "at the others", rate*8/9, flags, calm) })
+		sleep(ctx, time.Until(start.Add(warmUp+calm)))
 	}
-	group.Go(func() error { return r.fill(ctx) })
-	return group.Wait()
+	began := time.Now()
+	err = r.start(ctx)
+	if err == nil && rate > 0 {
+		start := time.Now().Add(2 * time.Second)
+		flags := fmt.Sprintf("--generator 1 --start-at %d --warm-up 0s --duration %v", start.Unix(), r.under)
+		flags += " --regions us --addresses us=" + r.node(subject).Addr
+		for _, region := range []string{"eu", "ap"} {
+			flags += fmt.Sprintf(" --addresses %s=%s", region, r.node(region+"-1").Addr)
+		}
+		group.Go(func() error { return r.shop(ctx, "at "+subject, rate/9, flags, 0) })
+	}
+	if err == nil {
+		group.Go(func() error { return r.fill(ctx, began) })
+	}
+	return errors.Join(err, group.Wait())
 }
 
-func (r *replacement) empty(ctx context.Context) error {
+// shop offers requests, and prints how they fared in each second. The repair begins some way into the run.
+func (r *replacement) shop(ctx context.Context, where string, rate int, flags string, repairAt time.Duration) error {
+	outcome, err := r.offer(ctx, fmt.Sprintf("--generators 2 --rate %d %s", rate, flags))
+	if err != nil {
+		return err
+	}
+	var seconds strings.Builder
+	for _, point := range outcome.Timeline {
+		if point.Second == repairAt.Seconds() {
+			seconds.WriteString(" |")
+		}
+		if point.Second >= 0 && point.Second < outcome.Seconds {
+			fmt.Fprintf(&seconds, " %.0f", worstWeakP99(point))
+		}
+	}
+	fmt.Printf("%d ops/s %s: %s; worst weak p99 by second:%s\n", rate, where, weakLatencies(outcome), &seconds)
+	return nil
+}
+
+func worstWeakP99(point report.Point) (worst float64) {
+	for name, latency := range point.Latency {
+		if strings.HasPrefix(name, "causal") || strings.HasPrefix(name, "eventual") {
+			worst = max(worst, latency.P99)
+		}
+	}
+	return worst
+}
+
+// harm leaves the subject stopped.
+func (r *replacement) harm(ctx context.Context) error {
 	err := r.moveShards(ctx, "drain")
 	if err == nil {
 		err = r.cluster.Fault(ctx, "stop", subject)
@@ -85,7 +138,19 @@ func (r *replacement) empty(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(r.node(subject).Data)
+	if r.missedWrites == 0 {
+		return os.RemoveAll(r.node(subject).Data)
+	}
+	rate := min(r.missedWrites/20, 20_000) // so that it loses its vote
+	flags := fmt.Sprintf("--rate %d --warm-up 0s --duration %ds --zipf 0 --mix all=0,edit=100", rate, r.missedWrites/rate)
+	for _, region := range []string{"us", "eu", "ap"} {
+		flags += fmt.Sprintf(" --addresses %s=%s,%s", region, r.node(region+"-2").Addr, r.node(region+"-3").Addr)
+	}
+	outcome, err := r.offer(ctx, flags)
+	if err == nil {
+		fmt.Printf("%d writes/s while it was away: %s\n", rate, weakLatencies(outcome))
+	}
+	return err
 }
 
 func (r *replacement) moveShards(ctx context.Context, verb string) error {
@@ -99,18 +164,46 @@ func (r *replacement) moveShards(ctx context.Context, verb string) error {
 	return nil
 }
 
-func (r *replacement) fill(ctx context.Context) error {
-	began := time.Now()
-	time.AfterFunc(time.Second, func() { r.profile("replace", 2*time.Second) })
-	err := r.restart(ctx, subject)
-	if err == nil {
-		err = r.moveShards(ctx, "add")
+// start returns once the subject takes connections.
+func (r *replacement) start(ctx context.Context) error {
+	err := r.cluster.Fault(ctx, "start", subject)
+	for err == nil && ctx.Err() == nil {
+		connection, refusal := net.Dial("tcp", r.node(subject).Addr)
+		if refusal == nil {
+			return connection.Close()
+		}
+		sleep(ctx, 20*time.Millisecond)
 	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (r *replacement) fill(ctx context.Context, began time.Time) error {
+	time.AfterFunc(time.Second, func() { r.profile("replace", 2*time.Second) })
+	for ctx.Err() == nil && r.get(subject, "/readyz", io.Discard) != nil {
+		sleep(ctx, 50*time.Millisecond)
+	}
+	err := cmp.Or(ctx.Err(), r.moveShards(ctx, "add"))
 	if err != nil {
 		return err
 	}
 	seconds := time.Since(began).Seconds()
 	size := r.storedMiB(subject)
-	fmt.Printf("filled %.0f MiB, %d tables, in %.1f s: %.0f MiB/s\n", size, len(r.tables(subject)), seconds, size/seconds)
+	if r.missedWrites > 0 {
+		fmt.Printf("caught up on %d writes in %.1f s, with %.0f MiB stored;%s\n", r.missedWrites, seconds, size, r.repairCounts())
+	} else {
+		fmt.Printf("filled %.0f MiB in %.1f s: %.0f MiB/s;%s\n", size, seconds, size/seconds, r.repairCounts())
+	}
 	return nil
+}
+
+var repairCount = regexp.MustCompile(`(?m)^tidemark_\w*?(?:\{event=")?(snapshots_\w+|long_replays)\S* (\d+)$`)
+
+// repairCounts says how the subject was repaired.
+func (r *replacement) repairCounts() (text string) {
+	var metrics bytes.Buffer
+	_ = r.get(subject, "/metrics", &metrics) // there are then no counts to print
+	for _, match := range repairCount.FindAllStringSubmatch(metrics.String(), -1) {
+		text += " " + match[1] + " " + match[2]
+	}
+	return text
 }

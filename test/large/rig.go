@@ -34,6 +34,9 @@ type rig struct {
 
 	folder  string
 	cluster *dev.Cluster
+
+	shards    int
+	dataFlags string
 }
 
 func (r *rig) addFlags(flags *pflag.FlagSet, items int, subjectCores, otherCores string) {
@@ -83,7 +86,7 @@ func (r *rig) run(ctx context.Context, nodesPerRegion int, measure func(context.
 	if err != nil {
 		return err
 	}
-	options := dev.Options{Binary: r.path("launcher"), Dir: r.path("data"), NodesPerRegion: nodesPerRegion, Port: r.port}
+	options := dev.Options{Binary: r.path("launcher"), Dir: r.path("data"), NodesPerRegion: nodesPerRegion, Port: r.port, Shards: r.shards}
 	r.cluster, err = dev.Start(ctx, options)
 	if err != nil {
 		return err
@@ -188,7 +191,7 @@ func (r *rig) profile(label string, length time.Duration) {
 }
 
 func (r *rig) benchWords(flags string) []string {
-	flags += fmt.Sprintf(" --seed 7 --items %d --users %[1]d", r.items)
+	flags += fmt.Sprintf(" --seed 7 --items %d --users %[1]d %s", r.items, r.dataFlags)
 	words := strings.Fields("bench " + flags)
 	if strings.Contains(flags, "--addresses") {
 		return words

@@ -16,8 +16,8 @@ import (
 // A member waits only while its group does well without it. To the others it looks just as one that is copying.
 
 const (
-	// pagesWithoutTurn bounds what a download loses by waiting.
-	pagesWithoutTurn = 8
+	// chunksWithoutTurn bounds what a download loses by waiting.
+	chunksWithoutTurn = 16
 	// turnKept is the time that a member has in which to begin again, once it has a turn.
 	turnKept = 2 * time.Second
 )

@@ -213,7 +213,8 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 	if d.bytes += uint64(len(page.Rows)); !g.checkRoomForDownload() {
 		return
 	}
-	if g.LargeRepairs && !d.long && d.pages >= pagesWithoutTurn && len(page.Next) > 0 && !g.takeTurn(d) {
+	turnsLong := !d.long && d.bytes > uint64(chunksWithoutTurn*g.ChunkBytes) && len(page.Next) > 0
+	if g.LargeRepairs && turnsLong && !g.takeTurn(d) {
 		return
 	}
 	if d.stagedPages++; d.staged == nil {

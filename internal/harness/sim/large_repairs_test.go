@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -33,7 +34,7 @@ func (s scene) fillShards(at *world.Machine, keys int, tag string) {
 			s.raw(at, command.Causal, "SET", s.keyIn(shard, fmt.Sprint(key)), tag+strings.Repeat("v", 1000))
 		}
 	})
-	s.Sleep(time.Second)
+	s.Sleep(5 * time.Second) // for the streams to be trimmed
 }
 
 func (s scene) expectFilled(machine *world.Machine, keys int, tag string) {
@@ -107,16 +108,24 @@ func TestASnapshotGoesOnAfterItsReceiverRestarts(t *testing.T) {
 				stop(empty)
 				s.Sleep(time.Second)
 				empty.Start()
-				installed := s.Until(time.Second, func() bool { return empty.Status().Replicas[0].Regional.Applied > 1 })
+				least := uint64(math.MaxUint64)
+				s.Until(time.Minute, func() bool {
+					log := empty.Status().Replicas[0].Regional
+					if log.Applied == 1 {
+						least = min(least, log.SnapshotBytes)
+					}
+					return log.Applied > 1
+				})
 				s.Network.BytesPerSecond = 0
-				s.expect(installed, "the snapshot began again")
+				s.expect(least > 150_000, "the snapshot went back to %d bytes", least)
+				s.expectCount(empty, "snapshots resumed", 1)
 				s.expectFilled(empty, keysInLargeShard, "first")
 			})
 		})
 	}
 }
 
-// awayWhileWriting returns once a machine has missed ten times as much as a log keeps, and a restart of the third machine.
+// awayWhileWriting returns once a machine has missed ten times as much as a log keeps.
 func (s scene) awayWhileWriting() (away, leader *world.Machine) {
 	leader, away, _ = s.cast(us)
 	s.fillShards(leader, keysInLargeShard, "first")
