@@ -20,7 +20,7 @@ const (
 
 func main() {
 	root := &cobra.Command{Use: "large", Short: "Measure nodes with much data", SilenceUsage: true}
-	root.AddCommand(growCommand(), serveCommand(), replaceCommand())
+	root.AddCommand(growCommand(), serveCommand(), replaceCommand(), backupCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

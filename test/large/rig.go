@@ -45,6 +45,7 @@ func (r *rig) addFlags(flags *pflag.FlagSet, items int, subjectCores, otherCores
 	flags.IntVar(&r.port, "port", 17000, "the cluster's first port")
 	flags.StringVar(&r.subjectCores, "cores", subjectCores, "the processors of "+subject+", as taskset names them")
 	flags.StringVar(&r.otherCores, "other-cores", otherCores, "those of all other processes")
+	flags.StringVar(&r.dataFlags, "data", "", "more `flags` for tidemark bench that shape the data")
 	flags.StringVar(&r.keep, "keep", "", "keep the cluster in this `folder`, so that it is loaded only once")
 	flags.StringVar(&r.profiles, "profiles", "", "save CPU profiles of "+subject+" in this `folder`")
 }
@@ -197,6 +198,18 @@ func (r *rig) benchWords(flags string) []string {
 		return words
 	}
 	return append(words, "--dir", r.cluster.Dir())
+}
+
+func (r *rig) loadUnlessKept(ctx context.Context) error {
+	_, err := os.Stat(r.path("loaded"))
+	if err == nil {
+		return nil
+	}
+	err = r.load(ctx)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(r.path("loaded"), nil, 0o600)
 }
 
 func (r *rig) load(ctx context.Context) error {

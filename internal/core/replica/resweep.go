@@ -1,16 +1,13 @@
 package replica
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
-	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 var errResweeping = command.Errorf(command.NoQuorum,
@@ -29,7 +26,7 @@ const droppedPatience = 5 * time.Second
 //     Every strong write that they acknowledged is ahead of that entry.
 //  2. Publish every key that the journal lists up to there.
 //  3. Wait for what the journal has dropped, which is in the past of the regions that said they had it.
-//     If all of those may have lost it since, or that past does not come, publish every key of the agreed table instead.
+//     If all of those may have lost it since, or that past does not come, publish all that the agreed table has and the region lacks instead.
 type resweeper struct {
 	term uint64
 	busy bool
@@ -40,9 +37,9 @@ type resweeper struct {
 	published   bool
 	publishedAt time.Duration
 	dropped     hlc.Vector
-	// orphaned means that the whole table must be published. It is on disk once saved, and done up to place.
-	orphaned, saved bool
-	place           string
+	// orphaned means that the whole table must be published.
+	orphaned bool
+	table    tableSweep
 }
 
 func (r *Replica) resweep() {
@@ -102,38 +99,4 @@ func (r *Replica) republish() {
 			s.checked = through
 		}
 	})
-}
-
-func (r *Replica) republishTable() {
-	s := &r.resweeper
-	if s.busy = true; !s.saved {
-		r.Counters["sweeps of a whole table"]++
-		r.strongLog.Freeze(func(frozen transfer.Frozen) {
-			frozen.View.Close()
-			s.busy, s.saved = false, true
-		})
-		return
-	}
-	var keys [][]byte
-	next, effort := "", 0
-	r.agreed.Table().Stored().Keys(s.place, func(key []byte, _ *table.Record) bool {
-		if len(keys) == roundKeys || effort >= table.EntryEffort {
-			next = table.Place(key, "")
-			return false
-		}
-		keys, effort = append(keys, bytes.Clone(key)), effort+r.effortToCompare(key)
-		return true
-	})
-	finished := func(ok bool) {
-		if s.busy = false; ok && next != "" {
-			s.place = next
-		} else if ok {
-			s.orphaned, s.dropped = false, hlc.Vector{}
-		}
-	}
-	if len(keys) == 0 {
-		finished(true)
-	} else {
-		r.publishAll(keys, command.Strong, finished)
-	}
 }
