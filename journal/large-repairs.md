@@ -1,0 +1,54 @@
+# Repairs at 1.5 TB a node
+
+**Problem.** By reading and arithmetic, for 30 shards of 50 GB on each node, and 152 bytes of log a write:
+
+- A log kept 128 MiB for a member that was away, which is under nine minutes at 2 million requests a second. A longer absence copied the whole machine.
+- All 30 shards were copied at once, each beside its old rows, each with a floor of its own under its pace. None was whole until the end, and a restart lost everything.
+- Only a snapshot's source kept more log. If that was not the leader, the receiver finished, found the leader's log gone, and began again.
+- A move took one shard at a time, and every copy had one page in flight. Between regions that is 1 MiB a round trip.
+
+All that follows is behind `Limits.LargeRepairs`, except the sweep and the backups.
+
+## An hour's absence
+
+| option | verdict |
+| --- | --- |
+| Let the log grow | An hour is 1.8 million entries in each log, at 104 bytes of memory each in `raftlog` and the log store's index: 3.7 GB for 20 logs. A start reads every segment, and moving garbage walks the whole index. Reasoned, not built. |
+| Send the rows that changed | It needs a record of which did, in both state machines. |
+| **Pack what the log would drop into 1 MiB rows of the state store** | 16 bytes of memory a row, and nothing at a start. |
+
+The archive is only a cache. A restart discards it, and the price is then the snapshot that there would have been anyway. So it needs no format, and no rule of recovery knows of it.
+Only the fetch of a new ID reads it, and not Raft. That is enough, since a member that is away for 15 s loses its vote, and any restart takes a new ID.
+It is kept while it is under half of the shard, by the weighing that strong logs already had, and while all of a node's are under a twentieth of its disk.
+
+A newcomer used to fetch everything and then apply it, with all of it in memory meanwhile. It now applies as it goes once it holds 16 MiB.
+Raft is not running then, so the member works out changes of voters itself, with the function that recovery uses.
+
+**A wrong guess.** We first ended an archive when every member had all that the last checkpoint covers. An idle log never learns that of its last entry,
+so five seeds in 300 kept a row for ever. It now ends when no member lacks half of what the log may hold.
+
+To call a machine dead costs a copy of all that it has. So unless `dead_after` is set, it is waited for as long as that copy would take at 64 MiB/s, from 10 to 90 minutes.
+
+## Turns
+
+A plain queue would put a strong log of a few kilobytes behind 50 GB, and slow every small cluster's recovery. To freeze every source and let most wait would pin their logs and rows.
+So each download starts at once, and at 4 MiB it either gets one of four turns or is given up. We first counted eight pages, but a page ends with a whole row, and a backlog's rows can be far larger.
+
+A member that waits is silent, as one that copies is. To wait whenever there is a leader would have been a livelock: a leader that needs the member steps down, is elected again, and
+offers the snapshot again. So it waits only while the others' answers show a majority without it.
+
+## Resuming
+
+A receiver that restarts goes on from a bookmark in its last write. A source that restarts has lost its view, and rows of two moments cannot be mixed, since applying an entry twice
+is not harmless. Comparing digests of pages would save nothing: ids are scattered, so within minutes every page has changed. With turns, such a break costs at most four shards.
+Only immutable files can do better.
+
+## The window
+
+The receiver cannot name a later page, since only the source knows where each ends. So a request says how many may follow it unasked. Pages share a connection with heartbeats, so the
+window grows by one page at a time, halves when the round trip lengthens, and closes at a repeat. A source sends at most 16 MiB ahead, for all its copies together.
+
+## The sweep of a whole table
+
+After two regions have lost writes, each publishes whatever the agreed table has and it lacks. The core read every strong key for that, from both tables. The checkpoints are now compared
+in the background, and the core sees only the keys that differ. A request already waited only for its own key. `SCAN` and backups still wait for the whole sweep.
