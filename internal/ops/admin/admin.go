@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -81,7 +82,12 @@ func CallWithin(ctx context.Context, timeout time.Duration, address string, word
 		return resp.Value{}, err
 	}
 	defer connection.Close()
-	context.AfterFunc(ctx, func() { connection.SetDeadline(time.Now()) })
+	return Exchange(ctx, connection, words...)
+}
+
+// Exchange sends one command and reads its reply. The connection can be used again only if that succeeded before ctx ended.
+func Exchange(ctx context.Context, connection net.Conn, words ...string) (resp.Value, error) {
+	defer context.AfterFunc(ctx, func() { connection.SetDeadline(time.Now()) })()
 	if _, err := connection.Write(resp.AppendCommand(nil, words...)); err != nil {
 		return resp.Value{}, err
 	}

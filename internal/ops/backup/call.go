@@ -22,13 +22,18 @@ const (
 
 var errSilent = errors.New("it does not answer")
 
-// call gives a command all the time that its waits may take, but only while its node shows that it is running.
-// A paused or cut-off node would otherwise take most of a step's patience, and so would each of the next two.
+// call is for a single command.
 func call(ctx context.Context, address string, words ...string) (resp.Value, error) {
+	return new(connections).callWatched(ctx, address, words...)
+}
+
+// callWatched gives a command all the time that its waits may take, but only while its node shows that it is running.
+// A paused or cut-off node would otherwise take most of a step's patience, and so would each of the next two.
+func (c *connections) callWatched(ctx context.Context, address string, words ...string) (resp.Value, error) {
 	watched, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(awaitSilence(watched, address)) }()
-	reply, err := admin.CallWithin(watched, 3*service.StepTimeout, address, words...)
+	reply, err := c.call(watched, 3*service.StepTimeout, address, words...)
 	if err != nil && watched.Err() != nil && ctx.Err() == nil {
 		err = context.Cause(watched)
 	}

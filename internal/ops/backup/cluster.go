@@ -58,7 +58,7 @@ func Open(ctx context.Context, members []admin.Member) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("no node answered; is the cluster running? (%w)", err)
 	}
-	c := &Cluster{Call: call, Progress: func(string, ...any) {}, id: reply.Cluster}
+	c := &Cluster{Call: new(connections).callWatched, Progress: func(string, ...any) {}, id: reply.Cluster}
 	return c, json.Unmarshal(reply.Data, &c.layout)
 }
 

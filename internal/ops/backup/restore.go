@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,13 +17,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/ops/backup/service"
-)
-
-const (
-	// importBytes bounds one IMPORT, unless it has a single larger item.
-	importBytes = 256 << 10
-	// importsPerNode is how many are in flight for each node of the region that takes them.
-	importsPerNode = 2
 )
 
 // Restore checks a whole backup and then writes it to a cluster, which must
@@ -155,30 +147,6 @@ func (c *Cluster) markHome(ctx context.Context) (hlc.Vector, []lineages, error) 
 	}
 }
 
-// importAll writes the parts in the home region, which is nearest to both others.
-func (c *Cluster) importAll(ctx context.Context, p pass) (hlc.Vector, error) {
-	nodes := c.layout.NodesIn(c.layout.Home)
-	importers, ctx := errgroup.WithContext(ctx)
-	importers.SetLimit(importsPerNode * len(nodes))
-	var written joiner
-	var finished atomic.Int64
-	for index, part := range p.parts {
-		first := index % len(nodes)
-		nodes := slices.Concat(nodes[first:], nodes[:first])
-		importers.Go(func() error {
-			err := part.Read(p.folder, func(items []archive.Item) error {
-				return c.importItems(ctx, nodes, c.itemsOf(p, items), p, &written)
-			})
-			if err == nil {
-				c.Progress("wrote %d of %d parts", finished.Add(1), len(p.parts))
-			}
-			return err
-		})
-	}
-	err := importers.Wait()
-	return written.vector.Join(p.renewed), err
-}
-
 // itemsOf keeps the items that belong to a pass.
 func (c *Cluster) itemsOf(p pass, items []archive.Item) []archive.Item {
 	if slices.ContainsFunc(items, archive.Item.IsDeadline) {
@@ -186,34 +154,6 @@ func (c *Cluster) itemsOf(p pass, items []archive.Item) []archive.Item {
 	}
 	items = slices.DeleteFunc(items, func(item archive.Item) bool { return item.IsDeadline() != p.ofDeadlines })
 	return postponeAll(items, archive.Item.Postponed, p.delay)
-}
-
-// importItems moves a node that answers to the front of nodes, so that a dead one is not tried for every page.
-func (c *Cluster) importItems(ctx context.Context, nodes []topology.NodeID, items []archive.Item, p pass, written *joiner) error {
-	if slices.ContainsFunc(items, func(item archive.Item) bool { return string(item.Key) == service.ClaimKey }) {
-		c.metClaimKey.Store(true)
-	}
-	for len(items) > 0 {
-		request := service.Message{Vector: p.above, Renewed: p.renewed.Latest()}
-		request.Data, items = nextImport(items)
-		reply, by, err := c.ask(ctx, nodes, service.Import, request)
-		if err != nil {
-			return err
-		}
-		written.add(reply.Vector)
-		nodes[slices.Index(nodes, by)], nodes[0] = nodes[0], by
-	}
-	return nil
-}
-
-func nextImport(items []archive.Item) (page archive.Page, rest []archive.Item) {
-	for count, item := range items {
-		if count == service.MostImported || count > 0 && len(page)+len(item.Value) > importBytes {
-			return page, items[count:]
-		}
-		page = page.Append(item)
-	}
-	return page, nil
 }
 
 // spread waits until every region shows all of a past. The verb is Settle, or Trimmed if they must also have let go of it.
