@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -186,23 +187,22 @@ func (r *replacement) fill(ctx context.Context, began time.Time) error {
 		return err
 	}
 	seconds := time.Since(began).Seconds()
-	size := r.storedMiB(subject)
-	if r.missedWrites > 0 {
-		fmt.Printf("caught up on %d writes in %.1f s, with %.0f MiB stored;%s\n", r.missedWrites, seconds, size, r.repairCounts())
-	} else {
-		fmt.Printf("filled %.0f MiB in %.1f s: %.0f MiB/s;%s\n", size, seconds, size/seconds, r.repairCounts())
-	}
+	counts := r.repairCounts()
+	size := counts["snapshot_bytes"] / mebibyte
+	delete(counts, "snapshot_bytes")
+	fmt.Printf("ready in %.1f s, having copied %.0f MiB: %.0f MiB/s; %.0f MiB stored; %v\n", seconds, size, size/seconds, r.storedMiB(subject), counts)
 	return nil
 }
 
-var repairCount = regexp.MustCompile(`(?m)^tidemark_\w*?(?:\{event=")?(snapshots_\w+|long_replays)\S* (\d+)$`)
+var repairCount = regexp.MustCompile(`(?m)^tidemark_\w*?(?:\{event=")?(snapshots?_\w+|long_replays)\S* (\S+)$`)
 
 // repairCounts says how the subject was repaired.
-func (r *replacement) repairCounts() (text string) {
+func (r *replacement) repairCounts() map[string]float64 {
+	counts := map[string]float64{}
 	var metrics bytes.Buffer
 	_ = r.get(subject, "/metrics", &metrics) // there are then no counts to print
 	for _, match := range repairCount.FindAllStringSubmatch(metrics.String(), -1) {
-		text += " " + match[1] + " " + match[2]
+		counts[match[1]], _ = strconv.ParseFloat(match[2], 64) // the node wrote a number
 	}
-	return text
+	return counts
 }

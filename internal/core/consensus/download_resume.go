@@ -7,9 +7,10 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// A long download outlives its receiver's process. Each write of its rows includes a bookmark, and the next process asks the
+// A long download outlives its receiver's process. A bookmark follows each write of its rows, and the next process asks the
 // source for the rest, which it still has if the break was short beside the copy. The snapshot does not list the new ID,
 // so it is taken before joining, as a move's is: the machine then looks as if it had installed it just before it stopped.
 
@@ -37,17 +38,21 @@ func (g *Group) bookmarkKey() []byte {
 	return g.generation(g.log.Generation() + 1).Sub(bookmarkRow).Prefix
 }
 
-// stageBookmark completes the rows that are about to be written.
-func (g *Group) stageBookmark(d *download) {
-	switch {
-	case !d.long || d.mending || d.ofLeftover || d.trading:
-	case d.whole != nil:
-		d.staged.Delete(g.bookmarkKey())
-	default:
+// moveBookmark follows each write of rows but the last, and comes before that. It is a write of its own: with it, every
+// file of rows would overlap the last, and the store would have to merge them all.
+func (g *Group) moveBookmark(d *download) {
+	if !d.long || d.mending || d.ofLeftover || d.trading {
+		return
+	}
+	batch := new(disk.Batch)
+	if d.whole != nil {
+		batch.Delete(g.bookmarkKey())
+	} else {
 		var row wire.Writer
 		bookmark{d.from, d.bytes, g.log.Last(), d.pull.Place()}.encode(&row)
-		d.staged.Put(g.bookmarkKey(), row.Bytes)
+		batch.Put(g.bookmarkKey(), row.Bytes)
 	}
+	g.State.Write(batch, nil)
 }
 
 // findBookmark returns that of a download which the last process left, if it may be resumed.
@@ -64,7 +69,7 @@ func (g *Group) findBookmark() (b bookmark, found bool) {
 func (g *Group) resumeDownload(b bookmark) {
 	g.logger.Info("going on with a snapshot", "from", g.Peers.Name(b.from), "mib", b.bytes>>20)
 	g.Counters["snapshots resumed"]++
-	g.download = &download{from: b.from, startedAt: g.Clock.Elapsed(), bytes: b.bytes, early: true, resumed: true, long: true}
+	g.download = &download{from: b.from, startedAt: g.Clock.Elapsed(), bytes: b.bytes, early: true, resumed: true, long: true, wrote: true}
 	g.download.pace = g.newPace()
 	g.download.pull = transfer.Resume(b.place, g.Clock, g.askerOf(b.from), g.tripTo(b.from))
 	g.downloadTurn.take(true, g.Clock.Elapsed())

@@ -46,6 +46,7 @@ type download struct {
 	stagedPages int
 	pages       int // so far
 	writing     bool
+	wrote       bool
 	whole       *mark // once the last page has come
 }
 
@@ -177,9 +178,13 @@ func (g *Group) sourceGone(d *download) bool {
 }
 
 func (g *Group) abandonDownload() {
-	if g.download != nil {
-		g.download = nil
-		g.downloadTurn.giveUp()
+	d := g.download
+	if d == nil {
+		return
+	}
+	g.download = nil
+	g.downloadTurn.giveUp()
+	if d.wrote || !g.LargeRepairs {
 		g.discard(g.generation(g.log.Generation() + 1))
 	}
 }
@@ -222,6 +227,7 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 	}
 	staging := g.generation(g.log.Generation() + 1)
 	d.pages++
+	g.Counters["snapshot bytes"] += uint64(len(page.Rows))
 	rowKey := staging.Key(nil)
 	transfer.EachRow(page.Rows, func(name, value []byte) {
 		if len(name) == 0 || name[0] != markRow {
@@ -240,7 +246,9 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 	default:
 		d.pull.Continue()
 	}
-	if !d.writing && d.worthWriting() {
+	// One that may yet have to wait for a turn writes nothing. To delete that would cost a merge of all that came later.
+	mayWait := g.LargeRepairs && !d.long && d.whole == nil && d.stagedPages < mostStagedPages
+	if !d.writing && d.worthWriting() && !mayWait {
 		g.writeStaged(d)
 	}
 }
@@ -262,8 +270,11 @@ func (d *download) worthWriting() bool {
 }
 
 func (g *Group) writeStaged(d *download) {
-	g.stageBookmark(d)
+	if d.whole != nil {
+		g.moveBookmark(d)
+	}
 	batch := d.staged
+	d.wrote = true
 	d.staged, d.stagedPages, d.writing = nil, 0, true
 	g.State.Write(batch, func() {
 		switch d.writing = false; {
@@ -277,6 +288,9 @@ func (g *Group) writeStaged(d *download) {
 			g.abandonDownload()
 		}
 	})
+	if d.whole == nil {
+		g.moveBookmark(d)
+	}
 }
 
 // checkAndInstall reads the snapshot while the member can still go on without it.
@@ -344,7 +358,7 @@ func (g *Group) install(snapshot mark, from *download) {
 	if err := g.restore(); err != nil {
 		panic(fmt.Sprintf("consensus: a snapshot that was just written is unreadable: %v", err))
 	}
-	g.logger.Info("installed a snapshot", "index", snapshot.applied.Index)
+	g.logger.Info("installed a snapshot", "index", snapshot.applied.Index, "mib", from.bytes>>20, "took", g.Clock.Since(from.startedAt).Round(time.Millisecond))
 	g.Counters["snapshots installed"]++
 	if from.early {
 		m.rejoin.copied = true
