@@ -125,6 +125,7 @@ func (f *benchFlags) addShopFlags(flags *pflag.FlagSet) {
 	// (docs/performance.md). It is off because no order is then checked. Turn it on only for that comparison. It has no
 	// journal entry of its own; see journal/load-generator.md.
 	flags.BoolVar(&o.CausalAsEventual, "causal-as-eventual", false, "send causal requests as eventual ones, and check no order")
+	flags.BoolVar(&o.Once, "once", false, "give every write a ONCE id, as the client libraries do")
 	flags.StringSliceVar(&f.regions, "regions", nil, "regions that send, each as `NAME[=WEIGHT]` (default all, weighing 45, 35 and 20)")
 	flags.Float64Var(&o.FlashRate, "flash", 0, "add this many strong purchases a second of one item")
 	flags.StringSliceVar(&f.flashRegions, "flash-regions", nil, "regions that the purchases come from, as `NAME[=WEIGHT]` (default --regions)")

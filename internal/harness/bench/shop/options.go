@@ -35,6 +35,8 @@ type Options struct {
 	StrongPercent float64 `json:"strong_percent"`
 	// CausalAsEventual sends causal requests as eventual ones, and checks no order.
 	CausalAsEventual bool `json:"causal_as_eventual"`
+	// Once gives every write a ONCE id, as the client libraries do.
+	Once bool `json:"once"`
 	// Features is the percentage of requests that go to expiry, reservations, following, freshness, snapshots and sets.
 	// Unless it is zero, checkouts reserve too, and each of those has its own rows in the report.
 	Features float64 `json:"features_percent,omitempty"`

@@ -103,7 +103,7 @@ func (p *page) about(kind string, number int) { p.key = p.shop.key(p.key, kind, 
 func (p *page) send(r request, verb string, arguments ...[]byte) {
 	r.level = p.adjust(r.level)
 	guarantee := driver.Guarantee{Level: r.level, Token: p.actor.token, Fresh: r.fresh}
-	if r.once {
+	if r.once || (r.write && p.shop.options.Once) {
 		p.once = p.uniqueName(p.once, "")
 		guarantee.Once = p.once
 	}
