@@ -24,7 +24,7 @@ type forecast struct {
 }
 
 func forecastOf(record *table.Record, steps []command.Step) forecast {
-	f := forecast{record: record, valueBytes: record.Cell("").Size(), fieldBytes: map[string]int{}}
+	f := forecast{record: record, valueBytes: new(record.Cell("")).Size(), fieldBytes: map[string]int{}}
 	for _, step := range steps {
 		for index := range step.Commands {
 			f.addWork(&step.Commands[index])
@@ -51,7 +51,7 @@ func (f *forecast) addWork(c *command.Command) {
 	}
 	for index := 0; index < len(c.Arguments) && f.work <= mostTransactionWork; index += stride {
 		field := c.Arguments[index]
-		f.work += max(f.record.Cell(fieldName(field)).Size(), f.fieldBytes[string(field)])
+		f.work += max(new(f.record.Cell(fieldName(field))).Size(), f.fieldBytes[string(field)])
 	}
 }
 

@@ -32,7 +32,7 @@ func booleanReply(truth bool) []byte {
 	return integerReply(0)
 }
 
-func appendCell(reply []byte, found cell.Cell) []byte {
+func appendCell(reply []byte, found *cell.Cell) []byte {
 	if !found.Live() {
 		return resp.AppendNil(reply)
 	}

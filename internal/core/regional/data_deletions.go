@@ -26,11 +26,15 @@ type Deletion struct {
 // queueDeletion queues the tombstones that a write left in the table with this number.
 func (d *data) queueDeletion(tableNumber uint64, record *table.Record, written cell.Delta) {
 	deletion := cell.Delta{Key: written.Key}
-	for index, part := range written.Parts {
+	for index := range written.Parts {
+		part := &written.Parts[index]
 		if merged := record.Cell(part.Name); merged.Tombstone() {
 			deletion.Parts = slices.Grow(deletion.Parts, len(written.Parts)-index)
 			deletion.Parts = append(deletion.Parts, cell.Part{Name: part.Name, Cell: merged})
 		}
+	}
+	if len(deletion.Parts) == 0 {
+		return
 	}
 	for tombstones := range slices.Chunk(deletion.Parts, mostInDeletion) {
 		w := &d.scratch
@@ -41,7 +45,7 @@ func (d *data) queueDeletion(tableNumber uint64, record *table.Record, written c
 		cell.Delta{Key: deletion.Key, Parts: tombstones}.Encode(w)
 		d.deletions.Append(d.deletions.Last()+1, w.Bytes)
 	}
-	if len(deletion.Parts) > 0 && evaluate.Crowding(record) {
+	if evaluate.Crowding(record) {
 		d.PressForCollection()
 	}
 }

@@ -145,7 +145,9 @@ func addsTo(ledger *once.Ledger, key, scopedID []byte, f filed) bool {
 func firstID() []byte { return []byte{ledgerRows} }
 
 func (d *data) openLedger(number uint64) *once.Ledger {
-	return once.New(d.space.Sub(append(copyName(number), ledgerRows)...), d.onceWindow, d.cache.MemoryKey())
+	ledger := once.New(d.space.Sub(append(copyName(number), ledgerRows)...), d.onceWindow, d.cache.MemoryKey())
+	ledger.Scope(byte(d.region))
+	return ledger
 }
 
 // age lets time pass for the ids.

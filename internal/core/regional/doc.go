@@ -11,7 +11,7 @@
 //     wait to be collected, and the change feed. It takes writes in any order, and uses no other part.
 //   - streams is the order of writes: a queue for each origin, how far each is closed and revealed, and the epochs
 //     and gaps in their histories. It stamps local writes and reveals remote ones. It reaches data only through
-//     the four methods of revealer.
+//     the methods of revealer.
 //   - repair is whatever can keep the shard from serving: reconciling after a loss, copying another region's table,
 //     the stand-in that answers for a copy, and the purge of lost publications. It alone may replace the table or
 //     take a stream back, so it uses data and streams. In a healthy shard it does nothing.

@@ -29,10 +29,11 @@ type streams struct {
 	revealEffort table.Effort
 
 	// Reused from one call to the next.
-	scratch wire.Writer
-	decoded queuedWrite
-	room    cell.Room
-	ready   [hlc.Regions][maxReady]readyWrite
+	scratch    wire.Writer
+	decoded    queuedWrite
+	room       cell.Room
+	nextHidden [hlc.Regions]nextWrite
+	ready      [hlc.Regions][maxReady]readyWrite
 }
 
 // streamsHeader is streams' share of the header.

@@ -113,7 +113,8 @@ func (s *streams) extend(batch Batch) (tookWrites bool) {
 	}
 	for records := wire.NewReader(batch.Records); records.More(); records.Must() {
 		record := records.Blob()
-		write := decodeStreamed(wire.NewReader(record))
+		var write streamed
+		write.decode(wire.NewReader(record))
 		stamp := write.vector[batch.Origin]
 		if stamp <= position.Closed {
 			continue

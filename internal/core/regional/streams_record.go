@@ -17,7 +17,25 @@ func (s streamed) encode(w *wire.Writer) {
 	w.Vector(s.vector)
 }
 
-func decodeStreamed(r *wire.Reader) streamed { return streamed{r.Uint(), r.Vector()} }
+func (s *streamed) decode(r *wire.Reader) {
+	s.number = r.Uint()
+	r.VectorInto(&s.vector)
+}
+
+func decodeStreamed(r *wire.Reader) (s streamed) {
+	s.decode(r)
+	return s
+}
+
+// within reports whether a region's frontier admits the write. The region's own writes need no admission.
+func (s *streamed) within(frontier *hlc.Vector, region hlc.Region) bool {
+	for origin := range hlc.Region(hlc.Regions) {
+		if origin != region && s.vector[origin] > frontier[origin] {
+			return false
+		}
+	}
+	return true
+}
 
 // cellsIn returns the encoded delta in a stream's record.
 func cellsIn(record []byte) []byte {
@@ -41,7 +59,7 @@ func (s *streams) decodeRecord(origin hlc.Region, record []byte) *queuedWrite {
 	r := wire.NewReader(record)
 	write := &s.decoded
 	write.origin = origin
-	write.streamed = decodeStreamed(r)
+	write.streamed.decode(r)
 	s.room.Reset()
 	write.delta.DecodeIn(&s.room, r)
 	write.receipt = decodeReceipt(r)

@@ -5,6 +5,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -16,6 +17,8 @@ type revealer interface {
 	// show merges a write into the table, files its receipt, and adds the cost to effort.
 	// Merging says that a copy is adding rows to the same table.
 	show(write *queuedWrite, merging bool, effort *table.Effort)
+	// showEncoded is show for a write that is decoded only up to its delta. It may decline, and then does nothing.
+	showEncoded(write *queuedWrite, rest wire.Reader, merging bool, effort *table.Effort) (shown bool)
 	RevokeView()
 }
 
@@ -117,13 +120,21 @@ func (s *streams) Revealing() bool { return s.admitted != s.frontier || s.replay
 // nextReady returns the next few of an origin's writes that the frontier admits, and readies their keys.
 // The list is valid until the next call for that origin.
 func (s *streams) nextReady(origin hlc.Region) []readyWrite {
+	queue, next := s.queues[origin], &s.nextHidden[origin]
+	after := max(s.positions[origin].Revealed, queue.Trimmed())
+	known := next.queue == queue && next.after == after && queue.InMemory(after) // a stored chunk is kept only while it is read
+	if after >= queue.Last() || (known && !next.within(&s.admitted, s.region)) {
+		return nil
+	}
 	writes, size := s.ready[origin][:0], 0
-	s.queues[origin].Read(s.positions[origin].Revealed, func(stamp hlc.Timestamp, record []byte) bool {
+	queue.Read(after, func(stamp hlc.Timestamp, record []byte) bool {
 		r := wire.NewReader(record)
-		write := decodeStreamed(r)
-		if !write.vector.Without(s.region).Within(s.admitted) {
+		next.queue, next.after = queue, after
+		next.decode(r)
+		if !next.within(&s.admitted, s.region) {
 			return false
 		}
+		after = stamp
 		s.into.touch(cell.KeyOf(r))
 		writes = append(writes, readyWrite{stamp, record})
 		size += len(record)
@@ -133,6 +144,14 @@ func (s *streams) nextReady(origin hlc.Region) []readyWrite {
 		s.into.touched()
 	}
 	return writes
+}
+
+// nextWrite is the start of the record that follows a time in a queue, which never changes one. Each local write
+// asks whether there is more to reveal, and this spares it a search.
+type nextWrite struct {
+	queue *backlog.Queue
+	after hlc.Timestamp
+	streamed
 }
 
 // earliest returns the origin whose next write has the least stamp.
@@ -146,8 +165,13 @@ func earliest(ready *[hlc.Regions][]readyWrite) (first hlc.Region, found bool) {
 }
 
 func (s *streams) revealWrite(origin hlc.Region, next readyWrite, merging bool) {
-	write := s.decodeRecord(origin, next.record)
-	s.into.show(write, merging, &s.revealEffort)
+	r := wire.NewReader(next.record)
+	write := &s.decoded
+	write.origin = origin
+	write.streamed.decode(r)
+	if !s.into.showEncoded(write, *r, merging, &s.revealEffort) {
+		s.into.show(s.decodeRecord(origin, next.record), merging, &s.revealEffort)
+	}
 	s.taps.note(origin, next.record)
 	s.noteRevealed(origin, next.stamp, write.number)
 }

@@ -148,7 +148,7 @@ func (c Cell) Continuing(written Cell, from *Stamps) Cell {
 		return written
 	}
 	own := &written.tallies[0]
-	index, found := slices.BinarySearchFunc(c.tallies, *own, compareIdentity)
+	index, found := findTally(c.tallies, own)
 	if !found {
 		return written
 	}

@@ -171,7 +171,7 @@ func (c Cell) StepForLostReset(original, held Cell) Cell {
 	}
 	own, lost := c.tallies[0], original.tallies[0].reset
 	sums := append(slices.Clone(own.steps.list()), lost)
-	if index, found := slices.BinarySearchFunc(held.tallies, own, compareIdentity); found {
+	if index, found := findTally(held.tallies, &own); found {
 		for _, step := range held.tallies[index].steps.list() {
 			if step.stamp < lost.stamp {
 				sums = append(sums, step)

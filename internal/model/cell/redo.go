@@ -6,7 +6,7 @@ import "slices"
 func (c Cell) Survives(lost Cell) bool {
 	goal := c.Merge(lost)
 	_, resets := goal.talliesBeyond(c)
-	return !resets && !(c.present && goal.supersedes(c))
+	return !resets && !(c.present && goal.supersedes(&c))
 }
 
 // Redo returns a new write after which the cell reads as it would if lost were merged into it, which it must survive. The write bears
@@ -29,7 +29,7 @@ func (c Cell) Redo(by Author, lost Cell) Cell {
 func (c Cell) talliesBeyond(earlier Cell) (adds, resets bool) {
 	for _, t := range c.tallies {
 		adds = adds || t.live() && t.total.stamp > earlier.countedThrough(t)
-		if index, found := slices.BinarySearchFunc(earlier.tallies, t, compareIdentity); found {
+		if index, found := findTally(earlier.tallies, &t); found {
 			before := &earlier.tallies[index]
 			resets = resets || before.live() && t.reset.stamp > before.reset.stamp
 		}

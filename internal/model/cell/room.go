@@ -1,5 +1,7 @@
 package cell
 
+import "unsafe"
+
 // The most that a room keeps. Work that needs more takes the rest from the heap.
 const (
 	mostRoomTallies = 64
@@ -30,6 +32,15 @@ func (room *Room) Bytes(size int) []byte {
 		return make([]byte, 0, size)
 	}
 	return room.bytes.take(size)
+}
+
+// Text returns a copy of some bytes.
+func (room *Room) Text(bytes []byte) string {
+	if room == nil || len(bytes) == 0 {
+		return string(bytes)
+	}
+	copied := append(room.bytes.take(len(bytes)), bytes...)
+	return unsafe.String(&copied[0], len(copied))
 }
 
 func (room *Room) takeTallies(count int) []tally {

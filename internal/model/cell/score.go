@@ -112,7 +112,7 @@ func (c Cell) SetScore(by Author, score float64) Cell {
 	written := Cell{tallies: c.resetTallies()}
 	own := written.ownTally(by, assigning)
 	own.total = sum{stamp: by.Stamp, amount: amountOf(score)}
-	index, found := slices.BinarySearchFunc(written.tallies, own, compareIdentity)
+	index, found := findTally(written.tallies, &own)
 	if found {
 		written.tallies[index] = own
 	} else {

@@ -64,7 +64,7 @@ func TestAMergedScoreIsANumberThatFitsItsSize(t *testing.T) {
 			merged := c.Merge(cells[random.IntN(len(cells))])
 			const framing = 16
 			if math.IsNaN(merged.Score()) || len(encoded(merged)) > merged.Size()+framing ||
-				merged.Retract().Size() > merged.Size() {
+				new(merged.Retract()).Size() > merged.Size() {
 				t.Fatalf("seed %d: %+v has the score %v and the size %d", seed, merged, merged.Score(), merged.Size())
 			}
 		}

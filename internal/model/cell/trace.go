@@ -1,8 +1,6 @@
 package cell
 
 import (
-	"slices"
-
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
@@ -35,7 +33,7 @@ func (c Cell) TraceIn(held Cell, visit func(Origin, hlc.Timestamp, Trace)) {
 			continue
 		}
 		trace := Absent
-		index, found := slices.BinarySearchFunc(held.tallies, t, compareIdentity)
+		index, found := findTally(held.tallies, &t)
 		if found && held.tallies[index].total.stamp >= t.total.stamp {
 			trace = Kept
 		} else if found {
@@ -63,7 +61,7 @@ func (c Cell) valueIn(held Cell) Trace {
 		return Absent
 	case held.stamp == c.stamp && held.origin == c.origin:
 		return Kept
-	case held.supersedes(c):
+	case held.supersedes(&c):
 		return Superseded
 	}
 	return Behind

@@ -63,6 +63,11 @@ func (v Vector) Join(other Vector) Vector {
 	return Vector{max(v[0], other[0]), max(v[1], other[1]), max(v[2], other[2])}
 }
 
+// Raise sets v to its Join with other. It is for a hot path, where to copy an array that was just written stalls the processor.
+func (v *Vector) Raise(other *Vector) {
+	v[0], v[1], v[2] = max(v[0], other[0]), max(v[1], other[1]), max(v[2], other[2])
+}
+
 // Meet returns the largest vector that is within both v and other.
 func (v Vector) Meet(other Vector) Vector {
 	return Vector{min(v[0], other[0]), min(v[1], other[1]), min(v[2], other[2])}

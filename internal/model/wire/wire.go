@@ -33,14 +33,32 @@ func (w *Writer) Bool(value bool) {
 // Uint writes a number that is usually small.
 func (w *Writer) Uint(value uint64) {
 	if value < 0x80 {
+		w.Bytes = append(w.Bytes, byte(value))
+	} else {
+		w.longUint(value)
+	}
+}
+
+func (w *Writer) longUint(value uint64) {
+	if value < 1<<49 || value >= 1<<56 {
+		for ; value >= 0x80; value >>= 7 {
+			w.Byte(byte(value) | 0x80)
+		}
 		w.Byte(byte(value))
 		return
 	}
-	w.Bytes = binary.AppendUvarint(w.Bytes, value)
+	// A timestamp takes eight bytes, which are quicker to spread all at once.
+	word := value&0x000000000fffffff | value&0x00fffffff0000000<<4
+	word = word&0x00003fff00003fff | word&0x0fffc0000fffc000<<2
+	word = word&0x007f007f007f007f | word&0x3f803f803f803f80<<1
+	w.Fixed(bits.ReverseBytes64(word | continuations>>8))
 }
 
+// continuations has the bit of each byte that says that a number goes on.
+const continuations uint64 = 0x8080808080808080
+
 // Int writes a signed number that is usually small.
-func (w *Writer) Int(value int64) { w.Bytes = binary.AppendVarint(w.Bytes, value) }
+func (w *Writer) Int(value int64) { w.Uint(uint64(value<<1 ^ value>>63)) }
 
 // Count writes a length.
 func (w *Writer) Count(count int) { w.Uint(uint64(count)) }
@@ -82,15 +100,17 @@ func (w *Writer) Raw(encoded []byte) { w.Bytes = append(w.Bytes, encoded...) }
 
 // Reader reads what a Writer wrote. The slices that it returns alias its input.
 type Reader struct {
-	rest   []byte
+	input []byte
+	// at is how much has been read. Unlike a slice of the rest, it is stored with no write barrier.
+	at     int
 	failed bool
 }
 
 // NewReader returns a reader of encoded.
-func NewReader(encoded []byte) *Reader { return &Reader{rest: encoded} }
+func NewReader(encoded []byte) *Reader { return &Reader{input: encoded} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { *r = Reader{failed: true} }
 
 // Err returns ErrMalformed if any read so far has failed.
 func (r *Reader) Err() error {
@@ -109,28 +129,30 @@ func (r *Reader) Must() {
 }
 
 // More reports whether input remains.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.at < len(r.input) }
 
 // Take reads size bytes.
 func (r *Reader) Take(size int) []byte {
-	if size > len(r.rest) {
+	if size > r.Remaining() {
 		r.Fail()
 		return nil
 	}
-	taken := r.rest[:size:size]
-	r.rest = r.rest[size:]
-	return taken
+	r.at += size
+	return r.input[r.at-size : r.at : r.at]
 }
 
 // Rest reads all that remains.
-func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+func (r *Reader) Rest() []byte { return r.Take(r.Remaining()) }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if taken := r.Take(1); len(taken) == 1 {
-		return taken[0]
+	at := r.at
+	if uint(at) >= uint(len(r.input)) {
+		r.Fail()
+		return 0
 	}
-	return 0
+	r.at++
+	return r.input[at]
 }
 
 // Bool reads a flag.
@@ -138,25 +160,28 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 
 // Uint reads a number.
 func (r *Reader) Uint() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 {
-		return uint64(r.Take(1)[0])
+	rest := r.input[r.at:]
+	if len(rest) > 0 && rest[0] < 0x80 {
+		r.at++
+		return uint64(rest[0])
 	}
-	if len(r.rest) >= 8 {
+	if len(rest) >= 8 {
 		// A timestamp takes eight bytes, which are quicker to gather all at once.
-		word := binary.LittleEndian.Uint64(r.rest)
-		if ends := ^word & 0x8080808080808080; ends != 0 {
-			r.rest, word = r.rest[bits.TrailingZeros64(ends)/8+1:], word&(ends^(ends-1))
+		word := binary.LittleEndian.Uint64(rest)
+		if ends := ^word & continuations; ends != 0 {
+			r.at += bits.TrailingZeros64(ends)/8 + 1
+			word &= ends ^ (ends - 1)
 			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
 			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
 			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
 		}
 	}
-	value, size := binary.Uvarint(r.rest)
+	value, size := binary.Uvarint(rest)
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.at += size
 	return value
 }
 
@@ -169,7 +194,7 @@ func (r *Reader) Int() int64 {
 // Count reads the length of something that follows, at a byte or more an item.
 func (r *Reader) Count() int {
 	count := r.Uint()
-	if count > uint64(len(r.rest)) {
+	if count > uint64(r.Remaining()) {
 		r.Fail()
 		return 0
 	}
@@ -178,10 +203,13 @@ func (r *Reader) Count() int {
 
 // Fixed reads what Writer.Fixed wrote.
 func (r *Reader) Fixed() uint64 {
-	if taken := r.Take(8); len(taken) == 8 {
-		return binary.BigEndian.Uint64(taken)
+	rest := r.input[r.at:]
+	if len(rest) < 8 {
+		r.Fail()
+		return 0
 	}
-	return 0
+	r.at += 8
+	return binary.BigEndian.Uint64(rest)
 }
 
 // Stamp reads a timestamp. One beyond hlc.Max is malformed.
@@ -199,7 +227,26 @@ func (r *Reader) stampOf(number uint64) hlc.Timestamp {
 }
 
 // Vector reads a vector.
-func (r *Reader) Vector() hlc.Vector { return hlc.Vector{r.Stamp(), r.Stamp(), r.Stamp()} }
+func (r *Reader) Vector() (vector hlc.Vector) {
+	r.VectorInto(&vector)
+	return vector
+}
+
+// VectorInto is Vector for a hot path. Go returns an array through memory, and to copy it from there stalls the processor.
+func (r *Reader) VectorInto(vector *hlc.Vector) {
+	const size = 8 * hlc.Regions
+	rest := r.input[r.at:]
+	if len(rest) >= size {
+		r.at += size
+		vector[0] = hlc.Timestamp(binary.BigEndian.Uint64(rest))
+		vector[1] = hlc.Timestamp(binary.BigEndian.Uint64(rest[8:]))
+		vector[2] = hlc.Timestamp(binary.BigEndian.Uint64(rest[16:]))
+	}
+	if len(rest) < size || max(vector[0], vector[1], vector[2]) > hlc.Max {
+		r.Fail()
+		*vector = hlc.Vector{}
+	}
+}
 
 // Region reads a region's number, written as a byte.
 func (r *Reader) Region() hlc.Region {
@@ -215,4 +262,19 @@ func (r *Reader) Region() hlc.Region {
 func (r *Reader) Blob() []byte { return r.Take(r.Count()) }
 
 // Remaining returns how many bytes are unread.
-func (r *Reader) Remaining() int { return len(r.rest) }
+func (r *Reader) Remaining() int { return len(r.input) - r.at }
+
+// Unread returns those bytes, and leaves them so.
+func (r *Reader) Unread() []byte { return r.input[r.at:] }
+
+// SkipUints passes over one or more numbers.
+func (r *Reader) SkipUints(count int) {
+	for index, next := range r.input[r.at:] {
+		count -= int(^next >> 7)
+		if count == 0 {
+			r.at += index + 1
+			return
+		}
+	}
+	r.Fail()
+}

@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"testing"
 
@@ -55,6 +56,9 @@ func TestNumbersOfEveryWidthReadBack(t *testing.T) {
 		for _, pattern := range []uint64{math.MaxUint64, 1 << 63, 0xa5c3_96f0_1e78_d24b} {
 			var w wire.Writer
 			w.Uint(pattern >> shift)
+			if want := binary.AppendUvarint(nil, pattern>>shift); !bytes.Equal(w.Bytes, want) {
+				t.Errorf("%x is written as %x, and not %x", pattern>>shift, w.Bytes, want)
+			}
 			w.Fixed(math.MaxUint64)
 			r := wire.NewReader(w.Bytes)
 			if got := r.Uint(); got != pattern>>shift || r.Remaining() != 8 {

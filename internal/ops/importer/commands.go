@@ -121,7 +121,7 @@ func checkLimits(r *record.Record) error {
 }
 
 // memberBytes is the size of a new member's cell, which has one tally whether or not it has a score.
-var memberBytes = cell.Cell{}.Add(cell.Author{}, 0).Size()
+var memberBytes = new(cell.Cell{}.Add(cell.Author{}, 0)).Size()
 
 // storedBytes returns what an element counts for in its key's limit. A test holds it to what a node counts.
 func storedBytes(of record.Type, element record.Element) int {

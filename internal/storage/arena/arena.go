@@ -7,13 +7,15 @@
 //
 // One goroutine changes an arena, and any number may Read it meanwhile. Each
 // entry is guarded by the mutex of its part of the index, so they seldom meet.
+// The one that makes all the changes needs no mutex to look.
 package arena
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"sync/atomic"
+	"unsafe"
 
-	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/storage/prefetch"
 )
 
@@ -31,10 +33,8 @@ type Keeper interface {
 
 // An entry is this header, its key, its content and some room to grow.
 const (
-	creditOffset      = 0
-	epochOffset       = 1
-	ownerOffset       = 2
-	keySizeOffset     = 6
+	// The first word has the entry's standing and the size of its key. It is only used atomically.
+	ownerOffset       = 4
 	contentSizeOffset = 8
 	entrySizeOffset   = 12
 	headerSize        = 16
@@ -47,9 +47,11 @@ const SegmentBytes = 256 << 10
 // Arena is a cache.
 type Arena struct {
 	budget, segmentSize int
-	hashKey             keyed.Key
-	keeper              Keeper
-	supply              func(size int) []byte
+	// seed is secret, so that nobody can choose keys that collide. It decides only where the index has an entry,
+	// which no caller can tell, so it need not come from a simulation's seed.
+	seed   maphash.Seed
+	keeper Keeper
+	supply func(size int) []byte
 
 	queue    []uint32 // the numbers of the segments in use, oldest first
 	free     []uint32
@@ -61,9 +63,18 @@ type Arena struct {
 	filled []int // of each segment
 	// expected is the hashes of entries whose slots in the index are on their way from memory.
 	expected []uint64
+	// latest spares a write, which gets, uses and puts one entry, two of its three searches.
+	latest lookup
 
 	index    index
 	segments atomic.Pointer[[][]byte]
+}
+
+// lookup is the result of a search. Its entry is nil if there is none.
+type lookup struct {
+	hashed uint64
+	entry  entry
+	where  place
 }
 
 // place is a segment's number and an offset in it.
@@ -76,11 +87,12 @@ const (
 
 type entry []byte
 
-func (e entry) number(offset int) int { return int(binary.LittleEndian.Uint32(e[offset:])) }
-func (e entry) owner() Owner          { return Owner(e.number(ownerOffset)) }
-func (e entry) keyEnd() int           { return headerSize + int(binary.LittleEndian.Uint16(e[keySizeOffset:])) }
-func (e entry) key() []byte           { return e[headerSize:e.keyEnd()] }
-func (e entry) content() []byte       { return e[e.keyEnd():][:e.number(contentSizeOffset)] }
+func (e entry) number(offset int) int     { return int(binary.LittleEndian.Uint32(e[offset:])) }
+func (e entry) owner() Owner              { return Owner(e.number(ownerOffset)) }
+func (e entry) firstWord() *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(&e[0])) }
+func (e entry) keyEnd() int               { return headerSize + int(e.firstWord().Load()>>keySizeShift) }
+func (e entry) key() []byte               { return e[headerSize:e.keyEnd()] }
+func (e entry) content() []byte           { return e[e.keyEnd():][:e.number(contentSizeOffset)] }
 
 func (e entry) fill(content []byte) {
 	binary.LittleEndian.PutUint32(e[contentSizeOffset:], uint32(len(content)))
@@ -88,9 +100,8 @@ func (e entry) fill(content []byte) {
 }
 
 // New returns an arena of about budget bytes. It gets zeroed memory from supply, and never gives it back.
-// Whoever chooses the entries' keys must not know hashKey.
-func New(budget int, hashKey keyed.Key, keeper Keeper, supply func(size int) []byte) *Arena {
-	a := &Arena{budget: budget, hashKey: hashKey, keeper: keeper, supply: supply}
+func New(budget int, keeper Keeper, supply func(size int) []byte) *Arena {
+	a := &Arena{budget: budget, seed: maphash.MakeSeed(), keeper: keeper, supply: supply}
 	a.segmentSize = min(budget/8, SegmentBytes) / alignment * alignment
 	a.segments.Store(new([][]byte))
 	return a
@@ -105,7 +116,7 @@ func (a *Arena) Largest() int { return a.segmentSize/2 - headerSize }
 
 func (a *Arena) hash(owner Owner, key []byte) uint64 {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	return a.hashKey.Hash(key) + uint64(owner)*goldenRatio
+	return maphash.Bytes(a.seed, key) + uint64(owner)*goldenRatio
 }
 
 // from returns the rest of a segment.
@@ -129,25 +140,41 @@ func (a *Arena) find(hashed uint64, owner Owner, key []byte) (found entry, where
 
 // Read appends an entry's content to buffer, and counts as a Use.
 func (a *Arena) Read(owner Owner, key, buffer []byte) (content []byte, found bool) {
-	return a.get(owner, key, buffer, true)
-}
-
-// Get is Read without the Use.
-func (a *Arena) Get(owner Owner, key, buffer []byte) (content []byte, found bool) {
-	return a.get(owner, key, buffer, false)
-}
-
-func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool) {
 	hashed := a.hash(owner, key)
-	defer a.index.lock(hashed).Unlock()
+	mutex := a.index.lock(hashed)
 	e, _ := a.find(hashed, owner, key)
-	if e == nil {
-		return buffer, false
-	}
-	if reading {
+	if e != nil {
+		buffer = append(buffer, e.content()...)
 		a.reward(e)
 	}
-	return append(buffer, e.content()...), true
+	mutex.Unlock()
+	return buffer, e != nil
+}
+
+// Get is Read without the Use, and only for the goroutine that changes the arena.
+func (a *Arena) Get(owner Owner, key, buffer []byte) (content []byte, found bool) {
+	if e := a.look(owner, key).entry; e != nil {
+		return append(buffer, e.content()...), true
+	}
+	return buffer, false
+}
+
+// Lend is Get without the copy, and gives nil if there is no entry. The content is valid until the arena next changes.
+func (a *Arena) Lend(owner Owner, key []byte) (content []byte) {
+	if e := a.look(owner, key).entry; e != nil {
+		return e.content()
+	}
+	return nil
+}
+
+// look is find for the goroutine that changes the arena. The result is valid until the next call.
+func (a *Arena) look(owner Owner, key []byte) *lookup {
+	latest := &a.latest
+	if e := latest.entry; e == nil || e.owner() != owner || string(e.key()) != string(key) {
+		latest.hashed = a.hash(owner, key)
+		latest.entry, latest.where = a.find(latest.hashed, owner, key)
+	}
+	return latest
 }
 
 // Expect starts to bring an entry into the processor's cache, without waiting. That takes
@@ -183,32 +210,33 @@ func (a *Arena) Delete(owner Owner, key []byte) {
 }
 
 func (a *Arena) kill(hashed uint64, e entry, where place) {
-	e[creditOffset] = dead
+	e.setStanding(standing{credit: dead})
+	a.latest.entry = nil
 	a.count(e, -1)
 	a.index.remove(hashed, where)
 }
 
 // Put adds or replaces an entry, which must be no larger than Largest.
 func (a *Arena) Put(owner Owner, key, content []byte) {
-	hashed, standing, room := a.hash(owner, key), a.newcomer(), 0
+	found := a.look(owner, key)
+	hashed, standing, room := found.hashed, a.newcomer(), 0
 	defer a.index.lock(hashed).Unlock()
-	if old, where := a.find(hashed, owner, key); old != nil {
+	if old := found.entry; old != nil {
 		if size := old.keyEnd() + len(content); size <= len(old) && size > len(old)/2 {
 			old.fill(content)
 			return
 		}
 		// What has grown will probably grow again, and each move shortens the lap of all the rest.
 		standing, room = old.standing(), min(len(content)/8, a.Largest()-len(key)-len(content))
-		a.kill(hashed, old, where)
+		a.kill(hashed, old, found.where)
 	}
 	a.add(hashed, owner, key, content, standing, room)
 }
 
 func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, standing standing, room int) {
 	e, where := a.allocate((headerSize + len(key) + len(content) + room + alignment - 1) / alignment * alignment)
-	e[creditOffset], e[epochOffset] = standing.credit, standing.epoch
+	*(*uint32)(unsafe.Pointer(&e[0])) = standing.with(len(key)) // no reader can find it yet
 	binary.LittleEndian.PutUint32(e[ownerOffset:], uint32(owner))
-	binary.LittleEndian.PutUint16(e[keySizeOffset:], uint16(len(key)))
 	binary.LittleEndian.PutUint32(e[entrySizeOffset:], uint32(len(e)))
 	copy(e[headerSize:], key)
 	e.fill(content)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/storage/arena"
 )
 
@@ -28,7 +27,7 @@ func supply(size int) []byte { return make([]byte, size) }
 func TestArenaHoldsAllButWhatItEvicted(t *testing.T) {
 	const keys = 5000
 	held := model{}
-	cache, random := arena.New(256<<10, keyed.Key{}, held, supply), rand.New(rand.NewPCG(1, 2))
+	cache, random := arena.New(256<<10, held, supply), rand.New(rand.NewPCG(1, 2))
 	var finished atomic.Bool
 	var reader sync.WaitGroup
 	defer reader.Wait()
@@ -63,7 +62,7 @@ func TestArenaHoldsAllButWhatItEvicted(t *testing.T) {
 func TestWhatIsUsedAgainOutlastsWhatIsUsedInOneBurst(t *testing.T) {
 	const budget, wanted, tiny = 4 << 20, 2000, 2000
 	held, random := model{}, rand.New(rand.NewPCG(1, 2))
-	cache, misses := arena.New(budget, keyed.Key{}, held, supply), 0
+	cache, misses := arena.New(budget, held, supply), 0
 	use := func(key string, size int) (missed bool) {
 		_, found := cache.Read(1, []byte(key), nil)
 		if !found {

@@ -16,22 +16,33 @@ const (
 // standing is an entry's credit, and the epoch in which it last earned some.
 type standing struct{ credit, epoch byte }
 
-func (e entry) standing() standing { return standing{e[creditOffset], e[epochOffset]} }
+const epochShift, keySizeShift = 8, 16
+
+// with returns an entry's first word.
+func (s standing) with(keySize int) uint32 {
+	return uint32(s.credit) | uint32(s.epoch)<<epochShift | uint32(keySize)<<keySizeShift
+}
+
+func (e entry) standing() standing {
+	word := e.firstWord().Load()
+	return standing{byte(word), byte(word >> epochShift)}
+}
+
+func (e entry) setStanding(s standing) { e.firstWord().Store(s.with(e.keyEnd() - headerSize)) }
 
 func (a *Arena) newcomer() standing { return standing{epoch: byte(a.epoch.Load())} }
 
-// Use notes that all of an entry's content was needed.
+// Use notes that all of an entry's content was needed. It is only for the goroutine that changes the arena.
 func (a *Arena) Use(owner Owner, key []byte) {
-	hashed := a.hash(owner, key)
-	defer a.index.lock(hashed).Unlock()
-	if e, _ := a.find(hashed, owner, key); e != nil {
+	if e := a.look(owner, key).entry; e != nil {
 		a.reward(e)
 	}
 }
 
+// reward may race with another, and the two then count as one. It cannot race with the entry's death: a reader holds the mutex.
 func (a *Arena) reward(e entry) {
-	if now := byte(a.epoch.Load()); now-e[epochOffset] > 1 {
-		e[creditOffset], e[epochOffset] = min(e[creditOffset]+useCredit, mostCredit), now
+	if now, held := byte(a.epoch.Load()), e.standing(); now-held.epoch > 1 {
+		e.setStanding(standing{min(held.credit+useCredit, mostCredit), now})
 	}
 }
 

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/quayside/tidemark/internal/model/keyed"
 )
 
 // collidingKeys returns keys that all have one xxhash. The second word of each undoes the first.
@@ -33,8 +31,8 @@ func collidingKeys(count int) [][]byte {
 	return keys
 }
 
-func holding(hashKey keyed.Key, keys [][]byte) *Arena {
-	a := New(1<<30, hashKey, nil, func(size int) []byte { return make([]byte, size) })
+func holding(keys [][]byte) *Arena {
+	a := New(1<<30, nil, func(size int) []byte { return make([]byte, size) })
 	for _, key := range keys {
 		a.Put(1, key, make([]byte, 100))
 	}
@@ -46,7 +44,7 @@ func TestChosenKeysDoNotPileUp(t *testing.T) {
 	if xxhash.Sum64(keys[0]) != xxhash.Sum64(keys[len(keys)-1]) {
 		t.Fatal("the keys do not collide, so this test shows nothing")
 	}
-	a, other := holding(keyed.Key{1}, keys), holding(keyed.Key{2}, nil)
+	a, other := holding(keys), holding(nil)
 	compared := 0
 	for _, key := range keys {
 		for range a.index.candidates(a.hash(1, key)) {
@@ -70,7 +68,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 	run := func(name string, keys [][]byte) {
 		b.Run(name, func(b *testing.B) {
-			a, buffer := holding(keyed.Key{1}, keys), make([]byte, 0, 128)
+			a, buffer := holding(keys), make([]byte, 0, 128)
 			for number := 0; b.Loop(); number += 7919 {
 				a.Read(1, keys[number%len(keys)], buffer)
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/prefetch"
 )
 
 const (
@@ -50,6 +51,8 @@ type chunk struct {
 	last        hlc.Timestamp
 	packed      []byte
 	records     []record
+	trimmed     int  // how many of the records Trim has passed
+	searched    int  // what firstAfter last returned
 	read        bool // in the cache: some reader has reached it
 }
 
@@ -81,6 +84,7 @@ func (q *Queue) Append(stamp hlc.Timestamp, content []byte) {
 	w.Stamp(stamp)
 	w.Blob(content)
 	open.packed = w.Bytes
+	prefetch.Beyond(open.packed)
 	open.records = append(open.records, record{stamp, uint32(len(w.Bytes) - len(content)), uint32(len(w.Bytes))})
 	q.last, open.last = stamp, stamp
 	q.appendedBytes += uint64(len(content))
@@ -104,15 +108,30 @@ func (q *Queue) newChunk() *chunk {
 func (q *Queue) Read(after hlc.Timestamp, visit func(stamp hlc.Timestamp, content []byte) bool) {
 	for after = max(after, q.trimmed); after < q.last; {
 		next := q.chunkAfter(after)
-		first, _ := slices.BinarySearchFunc(next.records, after+1, func(r record, stamp hlc.Timestamp) int {
-			return int(r.stamp - stamp)
-		})
-		for _, r := range next.records[first:] {
+		for _, r := range next.records[next.firstAfter(after):] {
 			if after = r.stamp; !visit(r.stamp, next.packed[r.start:r.end:r.end]) {
 				return
 			}
 		}
 	}
+}
+
+// firstAfter returns the index of the first record that is later than a time. It looks first where the last search ended,
+// and just beyond, since most readers go on from there and the rest of the list has left the processor's cache.
+func (c *chunk) firstAfter(after hlc.Timestamp) int {
+	low, high := 0, len(c.records)
+	if c.searched == 0 || c.records[c.searched-1].stamp <= after {
+		low = c.searched
+	}
+	for step := 1; low+step < high; step *= 2 {
+		if c.records[low+step-1].stamp > after {
+			high = low + step
+			break
+		}
+		low += step
+	}
+	c.searched = low + sort.Search(high-low, func(index int) bool { return c.records[low+index].stamp > after })
+	return c.searched
 }
 
 // chunkAfter returns the first chunk with a record later than after.
@@ -141,11 +160,14 @@ func (q *Queue) Trim(through hlc.Timestamp) {
 		q.trimmed, q.trimmedBytes = q.last, q.appendedBytes
 	} else {
 		kept := q.chunkAfter(through)
-		q.trimmed, q.trimmedBytes = kept.after, kept.bytesBefore
-		for _, r := range kept.records {
+		if kept.trimmed == 0 {
+			q.trimmed, q.trimmedBytes = kept.after, kept.bytesBefore
+		}
+		for _, r := range kept.records[kept.trimmed:] {
 			if r.stamp > through {
 				break
 			}
+			kept.trimmed++
 			q.trimmed, q.trimmedBytes = r.stamp, q.trimmedBytes+uint64(r.end-r.start)
 		}
 	}

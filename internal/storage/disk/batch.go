@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"time"
+
+	"github.com/quayside/tidemark/internal/storage/prefetch"
 )
 
 // Action is what a Change does.
@@ -56,15 +58,8 @@ func (b *Batch) At(place Place) Change {
 	return change
 }
 
-// Overwrite changes the value that was put at a place, if the key is that one and the size is the same.
-// It returns what a Put would have added to Size, or zero if it did nothing.
-func (b *Batch) Overwrite(place Place, key, value []byte) (size int) {
-	old := b.At(place)
-	if old.Action != Put || len(old.Value) != len(value) || string(old.Key) != string(key) {
-		return 0
-	}
-	return changeHeaderSize + len(key) + copy(old.Value, value)
-}
+// Reserve gives an empty batch one buffer for changes of about this size.
+func (b *Batch) Reserve(size int) { b.pieceFor(nil, size) }
 
 // Delete removes key.
 func (b *Batch) Delete(key []byte) { b.add(Delete, nil, key, nil) }
@@ -96,10 +91,15 @@ const changeHeaderSize = 1 + 4 + 4
 func (b *Batch) add(action Action, stem, key, value []byte) {
 	size := changeHeaderSize + len(key) + len(value)
 	packed := &b.pieceFor(stem, size).packed
-	*packed = append(*packed, byte(action))
-	*packed = binary.LittleEndian.AppendUint32(*packed, uint32(len(key)))
-	*packed = binary.LittleEndian.AppendUint32(*packed, uint32(len(value)))
-	*packed = append(append(*packed, key...), value...)
+	start := len(*packed)
+	*packed = (*packed)[:start+size]
+	change := (*packed)[start:]
+	change[0] = byte(action)
+	binary.LittleEndian.PutUint32(change[1:], uint32(len(key)))
+	binary.LittleEndian.PutUint32(change[5:], uint32(len(value)))
+	copy(change[changeHeaderSize:], key)
+	copy(change[changeHeaderSize+len(key):], value)
+	prefetch.Beyond(*packed)
 	b.size, b.count, b.spared = b.size+len(stem)+size, b.count+1, b.spared+len(stem)
 }
 

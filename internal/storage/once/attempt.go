@@ -40,7 +40,7 @@ type Attempt struct {
 	// filedAs is the name that the write takes if it is new.
 	filedAs []byte
 
-	later, first, old, scratch wire.Writer
+	later, first, old, scratch, receipt wire.Writer
 }
 
 // EncodeUser ends a write's command in a log with its user, if it has an id and the active version allows.
@@ -121,12 +121,17 @@ func (a *Attempt) Meet(name, kept []byte) (reply []byte, settled bool) {
 }
 
 // Receipt returns what to keep of a new write's reply, and under which name. A write with no id has neither.
+// Both are valid until the next Decode.
 func (a *Attempt) Receipt(reply []byte) (name, kept []byte) {
 	if a.filedAs == nil {
 		return nil, nil
 	}
 	const framing = 10
-	w := wire.Writer{Bytes: make([]byte, 0, framing+len(a.user)+len(reply))}
+	w := &a.receipt
+	if len(reply) > mostListedBytes { // which is not worth keeping the memory for
+		w = &wire.Writer{Bytes: make([]byte, 0, framing+len(a.user)+len(reply))}
+	}
+	w.Bytes = w.Bytes[:0]
 	if a.hasUser {
 		w.Blob(a.user)
 		w.Fixed(a.digest)

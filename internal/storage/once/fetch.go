@@ -36,19 +36,19 @@ func (f *fetches) noteDurable() {
 
 // Expect starts to fetch whatever Recall would read from the disk. It changes no answer.
 func (l *Ledger) Expect(store disk.Store, key, id []byte) {
-	if len(id) == 0 || l.Empty() {
+	if len(id) == 0 || l.Empty() || !l.mayHaveKind(id) {
 		return
 	}
-	hashed := l.hash(l.keyOf(l.number, key, id))
+	traced := l.traceOf(l.keyOf(l.number, key, id), id)
 	for age, g := range [...]*generation{&l.current, &l.previous} {
-		if g.count == 0 || (g.unread == nil && !g.filter.MayHold(hashed)) {
+		if !g.mayHold(traced) {
 			continue
 		}
 		rowKey := l.keyOf(l.number-uint64(age), key, id)
 		if _, fetched := l.fetches.rows[string(rowKey)]; fetched {
 			continue
 		}
-		if _, found := l.findRecent(g, hashed, rowKey); found {
+		if _, found := l.findRecent(g, traced, rowKey); found {
 			return
 		}
 		l.fetch(store, string(rowKey))

@@ -3,20 +3,16 @@ package once
 import (
 	"bytes"
 
-	"github.com/quayside/tidemark/internal/storage/bloom"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 // generation is the replies of one window.
 type generation struct {
-	count  uint64
-	filter *bloom.Filter
-	// unread is the first row that the filter may lack, since it was restored, or nil.
+	count uint64
+	sieve *sieve
+	// unread is the first row that the sieve may lack, since it was restored, or nil.
 	unread []byte
 }
-
-// hash covers a row's key and id, but not its generation. It may be called outside the core.
-func (l *Ledger) hash(rowKey []byte) uint64 { return l.hashKey.Hash(rowKey[l.nameAt():]) }
 
 // nameAt returns where the key and id begin in a row's key.
 func (l *Ledger) nameAt() int {
@@ -24,9 +20,8 @@ func (l *Ledger) nameAt() int {
 	return len(l.space.Prefix) + numberBytes
 }
 
-func (g *generation) add(hashed uint64) {
-	g.count++
-	g.filter.Add(hashed)
+func (g *generation) mayHold(id trace) bool {
+	return g.count > 0 && (g.unread != nil || g.sieve.mayHold(id))
 }
 
 // ReadAhead rebuilds a restored ledger's filters in the background. Until they
@@ -41,14 +36,14 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 		return
 	}
 	l.reading = true
-	var hashes []uint64
+	var traces []trace
 	var next []byte
-	disk.ScanLater(store, func() { hashes, next = l.readHashes(lacking.unread, rowsAtOnce) }, func() {
-		for _, hashed := range hashes {
-			lacking.filter.Add(hashed)
+	disk.ScanLater(store, func() { traces, next = l.readTraces(lacking.unread, rowsAtOnce) }, func() {
+		for _, traced := range traces {
+			lacking.sieve.add(traced)
 		}
 		for _, g := range [...]*generation{&l.current, &l.previous} { // it may have aged meanwhile
-			if g.filter == lacking.filter {
+			if g.sieve == lacking.sieve {
 				g.unread = next
 			}
 		}
@@ -57,16 +52,18 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 	})
 }
 
-// readHashes reads only the store. Next is nil at the end of the generation.
-func (l *Ledger) readHashes(from []byte, count int) (hashes []uint64, next []byte) {
+// readTraces reads only the store. Next is nil at the end of the generation.
+func (l *Ledger) readTraces(from []byte, count int) (traces []trace, next []byte) {
 	span := disk.Span{Start: from, End: disk.Prefixed(from[:l.nameAt()]).End}
 	l.space.Scan(span, disk.Ascending, func(rowKey, _ []byte) bool {
-		if len(hashes) == count {
+		if len(traces) == count {
 			next = bytes.Clone(rowKey)
 			return false
 		}
-		hashes = append(hashes, l.hash(rowKey))
+		if _, id := SplitName(rowKey[l.nameAt():]); len(id) > 0 {
+			traces = append(traces, l.traceOf(rowKey, id))
+		}
 		return true
 	})
-	return hashes, next
+	return traces, next
 }

@@ -2,7 +2,6 @@ package once
 
 import (
 	"bytes"
-	"hash/crc32"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -82,7 +81,7 @@ func (l *Ledger) listFrom(oldest uint64, stored disk.Reader, key, namePrefix []b
 			prefixes = append(prefixes, bytes.Clone(l.keyOf(number, key, namePrefix)))
 		}
 	}
-	checksum := crc32.ChecksumIEEE(key)
+	checksum := checksumOf(key)
 	inMemory := [...]recent{l.saving, l.unsaved.frozenFor(checksum)}
 	return func() List {
 		all := List{Whole: true}

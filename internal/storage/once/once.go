@@ -7,20 +7,20 @@ package once
 
 import (
 	"bytes"
-	"hash/crc32"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/model/wire"
-	"github.com/quayside/tidemark/internal/storage/bloom"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 // Ledger files replies in two generations, and forgets the older one whole.
 type Ledger struct {
-	space   disk.Space
-	window  time.Duration
-	hashKey keyed.Key // for the filters, which only save time
+	space    disk.Space
+	window   time.Duration
+	hashKey  keyed.Key // for the filters, which only save time
+	scoped   bool
+	ownScope byte
 
 	number            uint64        // of the current generation
 	age               time.Duration // of the current generation
@@ -37,8 +37,10 @@ type Ledger struct {
 
 // New returns an empty ledger that will live in space.
 func New(space disk.Space, window time.Duration, hashKey keyed.Key) *Ledger {
-	first := generation{filter: new(bloom.Filter)}
-	return &Ledger{space: space, window: window, hashKey: hashKey, number: 1, current: first}
+	l := &Ledger{space: space, window: window, hashKey: hashKey, number: 1}
+	l.current.sieve = newSieve(0)
+	l.previous.sieve = newSieve(0)
+	return l
 }
 
 // Empty reports whether there is nothing left to forget.
@@ -50,7 +52,10 @@ func (l *Ledger) Age(elapsed time.Duration) {
 		return
 	}
 	l.expired = l.expired || l.previous.count > 0
-	l.number, l.age, l.current, l.previous = l.number+1, 0, generation{filter: new(bloom.Filter)}, l.current
+	l.number++
+	l.age = 0
+	l.previous = l.current
+	l.current = generation{sieve: newSieve(l.previous.sieve.ownCount)}
 }
 
 // Forget empties the ledger.
@@ -61,22 +66,22 @@ func (l *Ledger) Forget() {
 
 // Recall returns the reply that an id first got on a key. The empty id has none.
 func (l *Ledger) Recall(key, id []byte) (reply []byte, found bool) {
-	if len(id) == 0 {
+	if len(id) == 0 || !l.mayHaveKind(id) {
 		return nil, false
 	}
-	hashed := l.hash(l.keyOf(l.number, key, id))
-	if reply, found = l.read(&l.current, l.number, hashed, key, id); !found {
-		reply, found = l.read(&l.previous, l.number-1, hashed, key, id)
+	traced := l.traceOf(l.keyOf(l.number, key, id), id)
+	if reply, found = l.read(&l.current, l.number, traced, key, id); !found {
+		reply, found = l.read(&l.previous, l.number-1, traced, key, id)
 	}
 	return reply, found
 }
 
-func (l *Ledger) read(from *generation, number, hashed uint64, key, id []byte) (reply []byte, found bool) {
-	if from.count == 0 || (from.unread == nil && !from.filter.MayHold(hashed)) {
+func (l *Ledger) read(from *generation, number uint64, traced trace, key, id []byte) (reply []byte, found bool) {
+	if !from.mayHold(traced) {
 		return nil, false
 	}
 	rowKey := l.keyOf(number, key, id)
-	reply, found = l.findRecent(from, hashed, rowKey)
+	reply, found = l.findRecent(from, traced, rowKey)
 	if found {
 		return reply, true
 	}
@@ -88,16 +93,16 @@ func (l *Ledger) read(from *generation, number, hashed uint64, key, id []byte) (
 	return l.space.Get(rowKey)
 }
 
-func (l *Ledger) findRecent(from *generation, hashed uint64, rowKey []byte) (reply []byte, found bool) {
+func (l *Ledger) findRecent(from *generation, traced trace, rowKey []byte) (reply []byte, found bool) {
 	// Even a filter that is still being read has all that came since the restore.
-	if !from.filter.MayHold(hashed) {
+	if !from.sieve.mayHold(traced) {
 		return nil, false
 	}
-	reply, found = l.unsaved.find(hashed, rowKey)
+	reply, found = l.unsaved.find(traced.hashed, rowKey)
 	if found {
 		return reply, true
 	}
-	return l.saving.find(hashed, rowKey)
+	return l.saving.find(traced.hashed, rowKey)
 }
 
 // Waits counts the ids that were looked for on disk.
@@ -107,10 +112,11 @@ func (l *Ledger) Waits() int { return l.waits }
 func (l *Ledger) Remember(key, id, reply []byte) {
 	if len(id) > 0 {
 		rowKey := l.keyOf(l.number, key, id)
-		hashed := l.hash(rowKey)
-		l.unsaved.add(hashed, crc32.ChecksumIEEE(key), rowKey, reply)
+		traced := l.traceOf(rowKey, id)
+		l.unsaved.add(traced.hashed, checksumOf(key), rowKey, reply)
 		l.unsavedBytes += len(rowKey) + len(reply)
-		l.current.add(hashed)
+		l.current.count++
+		l.current.sieve.add(traced)
 	}
 }
 
@@ -155,7 +161,7 @@ func (l *Ledger) Restore(header *wire.Reader) {
 	l.number, l.age, l.current.count, l.previous.count = header.Uint(), time.Duration(header.Int()), header.Uint(), header.Uint()
 	for age, g := range [...]*generation{&l.current, &l.previous} {
 		if g.count > 0 {
-			g.filter, g.unread = new(bloom.Filter), bytes.Clone(l.keyOf(l.number-uint64(age), nil, nil))
+			g.sieve, g.unread = newSieve(0), bytes.Clone(l.keyOf(l.number-uint64(age), nil, nil))
 		}
 	}
 }

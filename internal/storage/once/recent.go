@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
@@ -18,10 +20,16 @@ type page struct {
 	rows   disk.Batch
 }
 
+func checksumOf(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
+
 func (r *recent) add(hashed uint64, checksum uint32, rowKey, reply []byte) {
-	const pageRows = 256
-	if len(*r) == 0 || len((*r)[len(*r)-1].hashes) == pageRows {
+	const pageRows, usualRowBytes = 256, 256
+	if len(*r) == 0 {
 		*r = append(*r, new(page))
+	} else if full := (*r)[len(*r)-1]; len(full.hashes) == pageRows {
+		next := &page{hashes: make([]uint64, 0, pageRows), keys: make([]uint32, 0, pageRows), places: make([]disk.Place, 0, pageRows)}
+		next.rows.Reserve(min(full.rows.Memory()/16*17, pageRows*usualRowBytes))
+		*r = append(*r, next)
 	}
 	last := (*r)[len(*r)-1]
 	last.hashes = append(last.hashes, hashed)

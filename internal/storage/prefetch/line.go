@@ -5,4 +5,4 @@ package prefetch
 import "unsafe"
 
 //go:noescape
-func line(address unsafe.Pointer)
+func lines(address unsafe.Pointer, size int)

@@ -1,6 +1,12 @@
 #include "textflag.h"
 
-TEXT ·line(SB), NOSPLIT, $0-8
+TEXT ·lines(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
+	MOVD size+8(FP), R1
+
+next:
 	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	SUBS $64, R1
+	BGT  next
 	RET

@@ -91,14 +91,15 @@ func (m *Merger) merged(e *entry) []cell.Part {
 	m.room.Reset()
 	m.parts = m.parts[:0]
 	for r := wire.NewReader(e.cells); r.More(); r.Must() {
-		m.parts = append(m.parts, cell.Part{Name: string(r.Blob()), Cell: cell.DecodeIn(&m.room, r)})
+		m.parts = append(m.parts, cell.Part{Name: string(r.Blob())})
+		cell.DecodeInto(&m.room, &m.parts[len(m.parts)-1].Cell, r)
 	}
 	slices.SortFunc(m.parts, func(a, b cell.Part) int { return strings.Compare(a.Name, b.Name) })
 	merged := m.parts[:0]
 	for _, part := range m.parts {
 		last := len(merged) - 1
 		if last >= 0 && merged[last].Name == part.Name {
-			merged[last].Cell = merged[last].Cell.MergeIn(&m.room, part.Cell)
+			cell.MergeInto(&m.room, &merged[last].Cell, &part.Cell)
 		} else {
 			merged = append(merged, part)
 		}

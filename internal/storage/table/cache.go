@@ -72,7 +72,7 @@ func NewCache(budget int, secrets Secrets, supply func(size int) []byte) *Cache 
 		supply = func(size int) []byte { return make([]byte, size) }
 	}
 	c := &Cache{secrets: secrets, budget: budget, largeBudget: budget / 16, tables: map[arena.Owner]*Table{}}
-	c.packed = arena.New(budget-c.largeBudget, secrets.Memory, keeper(c.tables), supply)
+	c.packed = arena.New(budget-c.largeBudget, keeper(c.tables), supply)
 	return c
 }
 
@@ -117,13 +117,16 @@ func (c *Cache) forget(table *Table) {
 }
 
 // store puts a record's present state in the cache.
-func (r *Record) store() {
+func (r *Record) store() { r.storeEncoded(nil) }
+
+// storeEncoded is store for a caller that may have encoded the head already.
+func (r *Record) storeEncoded(encodedHead []byte) {
 	r.inherit() // TryRead cannot look at the table, and so takes the vector as it is stored
 	c := r.table.cache
 	if len(r.elements) > 0 && r.shedAt != r.table.durable {
 		r.shed()
 	}
-	if c.pack(r) {
+	if c.pack(r, encodedHead) {
 		c.release(r)
 		return
 	}
@@ -144,13 +147,13 @@ func (r *Record) store() {
 }
 
 // pack puts a record in the arena, if it belongs there.
-func (c *Cache) pack(r *Record) bool {
+func (c *Cache) pack(r *Record, encodedHead []byte) bool {
 	room := c.packed.Largest() - len(r.key)
 	if r.unwieldy() || r.value.Size()+r.elementBytes > room {
 		return false
 	}
 	c.scratch.Bytes = c.scratch.Bytes[:0]
-	if r.pack(&c.scratch); len(c.scratch.Bytes) > room {
+	if r.pack(&c.scratch, encodedHead); len(c.scratch.Bytes) > room {
 		return false
 	}
 	c.packed.Put(r.table.owner, r.key, c.scratch.Bytes)
@@ -201,10 +204,10 @@ func (c *Cache) Trim() {
 // evict keeps as much of a large record as the arena will take: its tail, its head or nothing.
 func (c *Cache) evict(r *Record) {
 	c.release(r)
-	if r.shed(); c.pack(r) {
+	if r.shed(); c.pack(r, nil) {
 		return
 	}
-	if r.elements, r.elementBytes = nil, 0; !c.pack(r) {
+	if r.elements, r.elementBytes = nil, 0; !c.pack(r, nil) {
 		r.table.noteEvicted(r.key, &r.head)
 	}
 }

@@ -21,18 +21,22 @@ type Effort struct {
 
 // Add counts all that has been done with a record since its table was asked for it.
 func (e *Effort) Add(r *Record) {
-	e.bytes, r.handled = e.bytes+rowEffort+len(r.key)+r.handled, 0
-	size := r.value.Size()
-	if size > lateRowBytes {
-		if e.large[string(r.key)] {
+	e.add(r.key, r.handled, r.value.Size())
+	r.handled = 0
+}
+
+func (e *Effort) add(key []byte, handled, valueBytes int) {
+	e.bytes += rowEffort + len(key) + handled
+	if valueBytes > lateRowBytes {
+		if e.large[string(key)] {
 			return
 		}
 		if e.large == nil {
 			e.large = map[string]bool{}
 		}
-		e.large[string(r.key)] = true
+		e.large[string(key)] = true
 	}
-	e.bytes += size
+	e.bytes += valueBytes
 }
 
 // Handle counts bytes that a command has copied out of the record.

@@ -33,7 +33,7 @@ type element struct {
 
 func (e element) size() int { return len(e.name) + len(e.row) }
 
-func encodeElement(room *cell.Room, encoded cell.Cell) []byte {
+func encodeElement(room *cell.Room, encoded *cell.Cell) []byte {
 	if encoded.IsZero() {
 		return nil
 	}
@@ -42,13 +42,12 @@ func encodeElement(room *cell.Room, encoded cell.Cell) []byte {
 	return w.Bytes
 }
 
-func decodeElement(row []byte) cell.Cell {
-	if len(row) == 0 {
-		return cell.Cell{}
+func decodeElement(row []byte) (decoded cell.Cell) {
+	if len(row) > 0 {
+		r := wire.NewReader(row)
+		cell.DecodeInto(nil, &decoded, r)
+		r.Must()
 	}
-	r := wire.NewReader(row)
-	decoded := cell.Decode(r)
-	r.Must()
 	return decoded
 }
 
@@ -197,7 +196,7 @@ func (r *Record) putElement(written element) {
 		old.row, old.savedBy = written.row, written.savedBy
 		return
 	}
-	written.name = strings.Clone(written.name)
+	written.name = r.room.Text([]byte(written.name))
 	if index, _ := r.search(written.name); len(r.elements)-index <= mostWholeElements {
 		r.elements = slices.Insert(r.elements, index, written)
 		return

@@ -68,7 +68,7 @@ func (r *Record) inPart() bool { return r.knownFrom != "" && !r.small() }
 
 // HasTail reports whether a key is a large collection of which Fetch would bring little more.
 func (t *Table) HasTail(key []byte) bool {
-	record, _ := t.cached(key, t.cache.packed.Get)
+	record, _ := t.cached(key, getting)
 	long := len(record.elements) >= tailElements || record.elementBytes >= tailBytes
 	return long && record.inPart() && record.knownFrom < afterLastName
 }

@@ -74,7 +74,7 @@ func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
 	if !t.MayExpect() {
 		return false, nil
 	}
-	record, cached := t.cached(key, t.cache.packed.Get)
+	record, cached := t.cached(key, getting)
 	t.Charge(1, len(key)+len(t.working.packed))
 	if !cached {
 		return t.mayStore(key), nil

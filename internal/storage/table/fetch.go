@@ -90,7 +90,7 @@ func (t *Table) Cached(key []byte) bool {
 	if t.awaitsBlocks(key) {
 		return false
 	}
-	record, cached := t.cached(key, t.cache.packed.Get)
+	record, cached := t.cached(key, getting)
 	if !cached {
 		return !t.mayStore(key)
 	}
@@ -289,7 +289,7 @@ func (r *Record) read(space disk.Space, threadsToo bool) (size int) {
 }
 
 func (t *Table) adopt(fetched *Record) {
-	record, cached := t.cached(fetched.key, t.cache.packed.Get)
+	record, cached := t.cached(fetched.key, getting)
 	if !cached {
 		record.head = fetched.head
 		record.loadHead(nil, false)

@@ -16,7 +16,7 @@ func TestEveryCollectionIsCountedApartAndStored(t *testing.T) {
 			t.Errorf("the names of a %v are outside the bounds of all names", collection)
 		}
 		var written, loaded head
-		written.count(new(keyed.Key), cell.Part{Name: start + "x", Cell: cell.Cell{}.Set(cell.Author{Stamp: 1}, nil)}, 1)
+		written.count(new(keyed.Key), start+"x", new(cell.Cell{}.Set(cell.Author{Stamp: 1}, nil)), 1)
 		var w wire.Writer
 		written.encode(&w)
 		loaded.load(w.Bytes)

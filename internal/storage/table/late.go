@@ -45,7 +45,7 @@ func (t *Table) writeLateRows() {
 		record := t.large[late.key]
 		if record == nil {
 			if record = unpacked; record.key == nil || string(record.key) != late.key {
-				record.unpack(t.cache.packed.Get, t.owner, []byte(late.key))
+				record.unpack(t, getting, []byte(late.key))
 			}
 		}
 		if late.name == "" {

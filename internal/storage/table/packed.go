@@ -5,17 +5,20 @@ import (
 	"unsafe"
 
 	"github.com/quayside/tidemark/internal/model/wire"
-	"github.com/quayside/tidemark/internal/storage/arena"
 )
 
 // A packed record is a stub, which is the checkpoint that saves it, its mark and its head,
 // and then any cached elements: all their sizes, and all their names and rows.
 // So a stub can stand alone, and finding an element reads none of the others.
 
-func (r *Record) packStub(w *wire.Writer) {
+func (r *Record) packStub(w *wire.Writer, encodedHead []byte) {
 	w.Uint(uint64(r.savedBy))
 	w.Uint(r.mark)
-	r.head.encode(w)
+	if len(encodedHead) > 0 {
+		w.Raw(encodedHead)
+	} else {
+		r.head.encode(w)
+	}
 	if r.hasHadEntries() {
 		r.thread.pack(w)
 	}
@@ -30,8 +33,8 @@ func (r *Record) unpackStub(reader *wire.Reader) {
 	}
 }
 
-func (r *Record) pack(w *wire.Writer) {
-	if r.packStub(w); len(r.elements) == 0 {
+func (r *Record) pack(w *wire.Writer, encodedHead []byte) {
+	if r.packStub(w, encodedHead); len(r.elements) == 0 {
 		return
 	}
 	w.String(r.knownFrom)
@@ -46,14 +49,23 @@ func (r *Record) pack(w *wire.Writer) {
 	}
 }
 
-// getter is one of the arena's ways to copy an entry out.
-type getter func(owner arena.Owner, key, buffer []byte) ([]byte, bool)
+// access is one of the arena's ways to copy an entry out.
+type access bool
+
+const getting, reading access = false, true
 
 // unpack makes r a key's record from the arena, or an empty one, reusing its storage.
-func (r *Record) unpack(get getter, owner arena.Owner, key []byte) (found bool) {
+func (r *Record) unpack(t *Table, how access, key []byte) (found bool) {
+	if how == reading {
+		r.packed, found = t.cache.packed.Read(t.owner, key, r.packed[:0])
+	} else {
+		r.packed, found = t.cache.packed.Get(t.owner, key, r.packed[:0])
+	}
 	r.room.Reset()
-	*r = Record{key: append(r.key[:0], key...), elements: r.elements[:0], packed: r.packed[:0], room: r.room}
-	if r.packed, found = get(owner, key, r.packed); !found {
+	r.key = append(r.key[:0], key...)
+	r.elements = r.elements[:0]
+	r.contents = contents{}
+	if !found {
 		return false
 	}
 	reader := wire.NewReader(r.packed)

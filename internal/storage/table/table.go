@@ -57,8 +57,6 @@ type Table struct {
 	excerptFetches map[excerptID]*excerptFetch
 
 	changes        disk.Batch
-	hot            *hotRows // nil while changes is small
-	overwritten    int      // the size of the rows that hot has replaced, which were work all the same
 	late           lateRows
 	scores         scoreChanges
 	pinned         int // about the size of the elements that are cached with keys which have changed
@@ -89,7 +87,7 @@ func (t *Table) Close() { t.cache.forget(t) }
 // Unsaved returns the size of what has changed since the last checkpoint. The cache cannot let go of any of a
 // key that has changed, however little, so the rest of such keys counts too, at a quarter of its size.
 func (t *Table) Unsaved() int {
-	return max(t.changes.Memory()+t.overwritten+t.late.bytes+t.scores.bytes+t.deadlines.unsaved(), t.pinned/4)
+	return max(t.changes.Memory()+t.late.bytes+t.scores.bytes+t.deadlines.unsaved(), t.pinned/4)
 }
 
 // FillsCache reports whether the keys that have changed take so much of the cache that they should be saved now.
@@ -106,12 +104,10 @@ func (t *Table) Waits() int { return t.cache.waits }
 // before the next checkpoint.
 func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	t.writeLateRows()
-	t.scores.checkpoint(t.writeCold)
+	t.scores.checkpoint(t.write)
 	batch.Take(&t.changes)
 	t.begun++
 	t.pinned = 0
-	t.hot = nil
-	t.overwritten = 0
 	deadlinesSaved := t.deadlines.checkpoint(batch)
 	return func() {
 		deadlinesSaved()
@@ -124,7 +120,7 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 // Record returns a key's state, which is empty if it has none. The record, and
 // the cells that it gives, are valid until the table is next asked for a key.
 func (t *Table) Record(key []byte) *Record {
-	record, cached := t.cached(key, t.cache.packed.Get)
+	record, cached := t.cached(key, getting)
 	if !cached && t.mayStore(key) {
 		t.cache.waits++
 		record.loadHead(t.space.Get(t.keyOf(key, "")))
@@ -144,7 +140,7 @@ func (t *Table) Record(key []byte) *Record {
 // Peek is Record for a reader that would rather not wait for the disk. What it
 // gives is right only if the record has not Missed anything.
 func (t *Table) Peek(key []byte) *Record {
-	record, cached := t.cached(key, t.cache.packed.Read)
+	record, cached := t.cached(key, reading)
 	record.inherit()
 	if t.unfolded(record) && (cached || !t.mayStore(key)) {
 		record.missed = !t.tryFold(record)
@@ -163,7 +159,7 @@ func (t *Table) Peek(key []byte) *Record {
 // It misses more: all but the small keys that are in the cache.
 func (t *Table) TryRead(key []byte, into *Record) {
 	layers := t.folding.shared.Load() // first, since the fold may end while an unfolded key is being copied
-	into.missed = !into.unpack(t.cache.packed.Read, t.owner, key) || layers.mayAddTo(key, into.mark)
+	into.missed = !into.unpack(t, reading, key) || layers.mayAddTo(key, into.mark)
 	into.peeking = true
 }
 
@@ -171,17 +167,15 @@ func (t *Table) TryRead(key []byte, into *Record) {
 func (t *Table) Touch(key []byte) { t.cache.packed.Expect(t.owner, key) }
 
 // cached returns a key's record from the cache, or else an empty one.
-func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
+func (t *Table) cached(key []byte, how access) (record *Record, found bool) {
 	record = t.working
-	if found = record.unpack(get, t.owner, key); !found && len(t.large) > 0 {
+	if found = record.unpack(t, how, key); !found && len(t.large) > 0 {
 		if large := t.large[string(key)]; large != nil {
 			record, found, large.used = large, true, true
+			large.use = use{}
 		}
 	}
-	record.table, record.peeking, record.missed, record.handled = t, false, false, 0
-	record.scanned = 0
-	record.misses = nil
-	record.sizeOnly = false
+	record.table = t
 	if t.cache.ahead.record == record {
 		t.cache.ahead = lookahead{}
 	}
@@ -262,19 +256,6 @@ const longKeyBytes = 96
 
 // write adds a row to the next checkpoint, or deletes it if it is empty.
 func (t *Table) write(key []byte, name string, row []byte) {
-	if t.hot == nil && t.changes.Size() > hotRowsAfterBytes {
-		t.hot = new(hotRows)
-	}
-	if t.hot == nil || len(key) > longKeyBytes {
-		t.writeCold(key, name, row)
-		return
-	}
-	rowKey := t.keyOf(key, name)
-	t.overwritten += t.hot.write(&t.changes, t.cache.hash(rowKey), rowKey, row)
-}
-
-// writeCold is write for a row that hotRows has never had.
-func (t *Table) writeCold(key []byte, name string, row []byte) {
 	rowKey, stem := t.keyOf(key, name), 0
 	if len(key) > longKeyBytes {
 		stem = len(rowKey) - len(name)
