@@ -127,9 +127,10 @@ func (r *Replica) publishAll(keys [][]byte, level command.Level, finished func(o
 			finished(ok)
 		}
 	}
+	deadline := r.housekeepingDeadline()
 	for _, key := range keys {
 		request := &command.Request{Level: level, Command: command.Command{Operation: command.Exists, Key: key}}
-		r.publish(&Call{Call: call.Call{Request: request, Deadline: r.housekeepingDeadline(), Done: done}}, []byte("+"))
+		r.publish(&Call{Call: call.Call{Request: request, Deadline: deadline, Done: done}}, []byte("+"))
 	}
 }
 

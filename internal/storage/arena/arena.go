@@ -82,7 +82,7 @@ type place uint64
 
 const (
 	placesInSegment = SegmentBytes / alignment
-	placeBits       = 37 // two terabytes
+	placeBits       = 36 // a terabyte
 )
 
 type entry []byte
@@ -130,12 +130,19 @@ func (a *Arena) at(where place) entry {
 }
 
 func (a *Arena) find(hashed uint64, owner Owner, key []byte) (found entry, where place) {
-	for where := range a.index.candidates(hashed) {
-		if e := a.at(where); e.owner() == owner && string(e.key()) == string(key) {
-			return e, where
+	for found := range a.index.candidates(hashed) {
+		a.fetch(found)
+		if e := a.at(found.place()); e.owner() == owner && string(e.key()) == string(key) {
+			return e, found.place()
 		}
 	}
 	return nil, 0
+}
+
+// fetch starts to bring an entry into the processor's cache.
+func (a *Arena) fetch(found slot) {
+	rest := a.from(found.place())
+	prefetch.Bytes(rest[:min(len(rest), found.earlyBytes())])
 }
 
 // Read appends an entry's content to buffer, and counts as a Use.
@@ -190,11 +197,10 @@ func (a *Arena) Expect(owner Owner, key []byte) {
 
 // Advance goes on with all that is expected.
 func (a *Arena) Advance() {
-	const usualBytes = 4 * prefetch.LineBytes
 	for _, hashed := range a.expected {
-		for where := range a.index.candidates(hashed) {
-			rest := a.from(where)
-			prefetch.Bytes(rest[:min(len(rest), usualBytes)])
+		prefetch.Line(&a.index.mutexes[byte(hashed)])
+		for found := range a.index.candidates(hashed) {
+			a.fetch(found)
 		}
 	}
 	a.expected = a.expected[:0]
@@ -241,7 +247,7 @@ func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, standing st
 	copy(e[headerSize:], key)
 	e.fill(content)
 	a.count(e, 1)
-	a.index.add(hashed, where, a.supply)
+	a.index.add(hashed, where, len(e), a.supply)
 }
 
 func (a *Arena) allocate(size int) (entry, place) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/storage/prefetch"
@@ -31,20 +32,20 @@ func (b *Batch) Settle(mayRest func()) (spans []Span, rows iter.Seq[Change]) {
 		}
 	}
 	b.sort(changes, make([]located, len(changes)), 0, mayRest)
+	changes = slices.DeleteFunc(changes, func(at located) bool { return at.digits == replaced })
 	return Unite(spans), func(yield func(Change) bool) {
-		var own, following []byte
+		var own []byte
 		for index, at := range changes {
 			b.readAhead(changes, index)
 			if index%rowsBetweenRests == rowsBetweenRests-1 {
 				mayRest()
 			}
 			change := b.whole(at, &own)
-			replaced := index+1 < len(changes) && bytes.Equal(change.Key, b.whole(changes[index+1], &following).Key)
 			deleted := slices.ContainsFunc(deletions, func(deletion located) bool {
 				span := b.change(deletion)
 				return compareOrder(at, deletion) < 0 && bytes.Compare(span.Key, change.Key) <= 0 && bytes.Compare(change.Key, span.Value) < 0
 			})
-			if !replaced && !deleted && !yield(change) {
+			if !deleted && !yield(change) {
 				return
 			}
 		}
@@ -56,6 +57,9 @@ type located struct {
 	digits        uint64
 	piece, offset uint32
 }
+
+// replaced takes the place of the digits of a change that a later one to the same row undoes. No key gives it.
+const replaced = math.MaxUint64
 
 func compareOrder(a, b located) int {
 	return cmp.Or(cmp.Compare(a.piece, b.piece), cmp.Compare(a.offset, b.offset))
@@ -99,7 +103,7 @@ func (b *Batch) readAhead(changes []located, index int) {
 	}
 }
 
-// sort orders changes whose keys agree up to depth. It takes seven more bytes at a
+// sort orders changes whose keys agree up to depth, and marks those that are replaced. It takes seven more bytes at a
 // time, because keys share long prefixes and comparing them whole misses the cache.
 func (b *Batch) sort(changes, room []located, depth int, mayRest func()) {
 	const step = 7
@@ -123,6 +127,10 @@ func (b *Batch) sort(changes, room []located, depth int, mayRest func()) {
 		}
 		if alike > 1 && byte(changes[0].digits) == step {
 			b.sort(changes[:alike], room, depth+step, mayRest)
+		} else {
+			for index := range alike - 1 {
+				changes[index].digits = replaced
+			}
 		}
 		changes = changes[alike:]
 	}

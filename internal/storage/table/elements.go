@@ -44,11 +44,15 @@ func encodeElement(room *cell.Room, encoded *cell.Cell) []byte {
 
 func decodeElement(row []byte) (decoded cell.Cell) {
 	if len(row) > 0 {
-		r := wire.NewReader(row)
-		cell.DecodeInto(nil, &decoded, r)
-		r.Must()
+		decodeElementInto(&decoded, row)
 	}
 	return decoded
+}
+
+func decodeElementInto(decoded *cell.Cell, row []byte) {
+	r := wire.NewReader(row)
+	cell.DecodeInto(nil, decoded, r)
+	r.Must()
 }
 
 // rowCount is how many rows follow the head: one for each element, and one more for each score.
@@ -247,10 +251,16 @@ func (r *Record) scan(start, end string, order disk.Order, visit func(cell.Part)
 	}
 	known := min(max(start, r.knownFrom), end)
 	if order == disk.Ascending {
-		_ = r.scanUnknown(start, known, order, visit) && r.cachedBetween(known, end, order).finish(visit)
+		_ = r.scanUnknown(start, known, order, visit) && r.scanCached(known, end, order, visit)
 	} else {
-		_ = r.cachedBetween(known, end, order).finish(visit) && r.scanUnknown(start, known, order, visit)
+		_ = r.scanCached(known, end, order, visit) && r.scanUnknown(start, known, order, visit)
 	}
+}
+
+// scanCached reports whether visit wants more.
+func (r *Record) scanCached(start, end string, order disk.Order, visit func(cell.Part) bool) bool {
+	cached := r.cachedBetween(start, end, order)
+	return cached.finish(visit)
 }
 
 // loadIfSmall reads in one pass what the cache lacks of a collection that is worth having whole.
@@ -281,7 +291,12 @@ func (r *Record) scanUnknown(start, end string, order disk.Order, visit func(cel
 }
 
 func (e *element) offer(visit func(cell.Part) bool) bool {
-	return len(e.row) == 0 || visit(cell.Part{Name: e.name, Cell: decodeElement(e.row)})
+	if len(e.row) == 0 {
+		return true
+	}
+	part := cell.Part{Name: e.name}
+	decodeElementInto(&part.Cell, e.row)
+	return visit(part)
 }
 
 func scanStored(space disk.Space, key []byte, start, end string, order disk.Order, visit func(element) bool) {
@@ -331,10 +346,10 @@ type cursor struct {
 	order        disk.Order
 }
 
-func (r *Record) cachedBetween(start, end string, order disk.Order) *cursor {
+func (r *Record) cachedBetween(start, end string, order disk.Order) cursor {
 	low, _ := r.search(start)
 	high, _ := r.search(end)
-	c := &cursor{rest: r.elements[low:max(low, high)], order: order}
+	c := cursor{rest: r.elements[low:max(low, high)], order: order}
 	if len(r.newcomers) > 0 {
 		low, _ = slices.BinarySearchFunc(r.newcomers, start, compareToName)
 		high, _ = slices.BinarySearchFunc(r.newcomers, end, compareToName)
