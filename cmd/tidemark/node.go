@@ -33,6 +33,8 @@ func newNodeCommand() *cobra.Command {
 
 The admin address is optional. It serves /metrics, /healthz, /readyz, the console
 and /debug/pprof/. Give each node a rack too, and a shard's copies avoid sharing one.
+If its disk is never restored from a snapshot or a copy, give it local_disk = true.
+Its shards then need no other region or operator to recover from a power cut.
 A node divides its shards among one lane for every two cores, unless it is given lanes = N.
 
 A node's addresses are those that others dial. If its machine does not have them, as

@@ -5,8 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 var lostDisksAdvice = regexp.MustCompile("If they are gone, run `tidemark (strike [^`]*)`")
@@ -79,4 +82,35 @@ func TestARegionOnEmptyDisksWaitsForItsOwnOrForAnOperator(t *testing.T) {
 	await(t, ap, "CAUSAL - GET note", "unsent")
 	cluster.awaitHealthy()
 	fails(t, "ap-1 is running", "strike", "ap-1", "--dir", cluster.dir, "--accept-loss")
+}
+
+func TestARegionOnLocalDisksServesAfterAPowerCutInACutButNotOnCopies(t *testing.T) {
+	t.Parallel()
+	cluster := startDev(t, t.TempDir(), 3, "--local-disks")
+	region, ap := []string{"ap-1", "ap-2", "ap-3"}, cluster.node("ap-1").Addr
+	rebootAfter := func(change func(data string)) {
+		for _, name := range region {
+			cluster.fault("crash " + name)
+		}
+		for _, name := range region {
+			change(cluster.node(name).Data)
+			cluster.fault("start " + name)
+		}
+	}
+	cluster.fault("cut ap")
+	await(t, ap, "CAUSAL - SET note unsent", "OK")
+	rebootAfter(func(string) {})
+	await(t, ap, "CAUSAL - GET note", "unsent")
+	await(t, ap, "CAUSAL - SET note later", "OK")
+
+	rebootAfter(func(data string) {
+		must(t, os.Rename(data, data+".original"))
+		must(t, os.CopyFS(data, os.DirFS(data+".original")))
+	})
+	awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {
+		return slices.ContainsFunc(overview.Blocked, func(b admin.Blockage) bool { return b.Region == "ap" && b.AwaitsRegions })
+	})
+	expect(t, ap, "CAUSAL - TIMEOUT 500 GET note", "NOQUORUM")
+	cluster.fault("heal")
+	await(t, cluster.node("us-1").Addr, "CAUSAL - GET note", "later")
 }

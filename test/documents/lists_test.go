@@ -12,7 +12,7 @@ import (
 func TestTheKnownIssuesAndAssumptionsAreThoseThatTestsAreMarkedWith(t *testing.T) {
 	t.Chdir("../..")
 	for _, list := range []struct{ mark, page, heading string }{
-		{`known\.Bug\(t, "(\w+)"`, "known-issues.md", `(?m)^### ([A-Z]\d\w*)\b`},
+		{`(?:known\.Bug|onlyLocalDisksPass)\(t, "(\w+)"`, "known-issues.md", `(?m)^### ([A-Z]\d\w*)\b`},
 		{`known\.Limit\(t, "(\w+)"`, "assumptions.md", `(?m)^### .* \((\w+)\)$`},
 	} {
 		marked, listed := map[string]bool{}, map[string]bool{}

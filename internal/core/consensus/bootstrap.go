@@ -184,6 +184,7 @@ func (g *Group) pressForPromises() {
 	switch {
 	case m.appends > 0 || m.raft != nil || g.Clock.Since(m.startedAt) > patience:
 		g.endProposal()
+	case !g.kept.saved():
 	case promised && g.awaitsStruck():
 		if slices.ContainsFunc(b.decision.GivenUp, g.Peers.Alive) {
 			g.endProposal() // its copy need not be given up after all
@@ -230,7 +231,7 @@ func (g *Group) onPrepare(from topology.NodeID, p prepare) {
 	}
 	// A bootstrap needs a majority that can write, and their disks are enough to tell any later one of this term.
 	// A member that has hung since it was counted among those must not promise from memory.
-	if p.hung {
+	if p.hung && !g.kept.mayOutlastReboot() {
 		reply()
 	} else {
 		g.writes.after(reply)

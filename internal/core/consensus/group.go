@@ -100,6 +100,7 @@ type Host struct {
 	PredecessorOffUntil map[recovery.Hosting]time.Duration
 	DiskOrders          DiskOrders
 	HostID              recovery.HostID
+	LocalDisk           DiskID
 	// RefusedMap, unless zero, is the version of a later map that this node refuses, and that gives its region's logs the members they have.
 	RefusedMap uint64
 	// TrustedUntil is when an operator's word that this machine's disk was not restored runs out, for regional logs and
@@ -209,6 +210,7 @@ type Group struct {
 
 	member       *member
 	memento      memento
+	kept         keptMemento
 	submissions  submissions
 	reads        reads
 	checkpoints  checkpoints
@@ -270,6 +272,7 @@ func Open(host *Host, config Config) (*Group, error) {
 	g := &Group{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed(), tickedAt: host.Clock.Elapsed()}
 	g.lostDisks.group = g
 	g.diskCheck.group = g
+	g.kept.group = g
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
 	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
 	g.snapshots.Allowance = &host.Disk.Allowance
@@ -295,7 +298,11 @@ func Open(host *Host, config Config) (*Group, error) {
 		return nil, err
 	}
 	g.findChanges()
+	g.loadMemento()
 	g.disk, g.durable = g.examineDisk(), g.log.Last()
+	if g.LocalDisk != 0 && g.disk == recovery.Behind {
+		g.memento.life = 0 // see local_disk.go
+	}
 	if len(config.Roster) > 0 { // a leftover is only read
 		g.lostDisks.keepVerdict()
 		g.diskCheck.open()
@@ -303,6 +310,7 @@ func Open(host *Host, config Config) (*Group, error) {
 	interrupted, resuming := g.findBookmark()
 	g.discardOtherGenerations(resuming)
 	g.takeNewID()
+	g.kept.start()
 	if resuming {
 		g.resumeDownload(interrupted)
 	}
@@ -469,6 +477,7 @@ func (g *Group) Tick() {
 	if g.givingUp {
 		g.GiveUpDamaged()
 	}
+	g.kept.save() // in case the version has risen
 	g.yieldToFounding()
 	g.registerHosts()
 	g.tickRejoin()

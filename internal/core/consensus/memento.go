@@ -33,7 +33,7 @@ type memento struct {
 	promisedWith [24]uint64
 	// rivalAt is as in recovery.Answer.
 	rivalAt uint64
-	// promisedTo, which is followed by zeros, and unlistedThrough are as in recovery.Answer. No disk has them: only a machine with a memento has proof.
+	// promisedTo, which is followed by zeros, and unlistedThrough are as in recovery.Answer. No log has them: only a machine with a memento has proof.
 	promisedTo      [7]uint64
 	unlistedThrough uint64
 }
@@ -45,7 +45,31 @@ type memento struct {
 const (
 	mementoBytes  = 320
 	mementoLayout = 0
+	// voidLayout marks the slots of a process that may have been resumed from a snapshot. No row stands in for those (see local_disk.go).
+	voidLayout       = math.MaxUint32
+	mementoBodyBytes = mementoBytes - 8
 )
+
+// VoidMementos returns what such a process leaves, if its disk has been declared local.
+func VoidMementos(size int) []byte {
+	mementos := make([]byte, size)
+	for slot := range slices.Chunk(mementos, mementoBytes) {
+		binary.LittleEndian.PutUint32(slot[4:], voidLayout)
+	}
+	return mementos
+}
+
+func (m *memento) encode(body []byte) {
+	for index, field := range m.fields() {
+		binary.LittleEndian.PutUint64(body[8*index:], *field)
+	}
+}
+
+func (m *memento) decode(body []byte) {
+	for index, field := range m.fields() {
+		*field = binary.LittleEndian.Uint64(body[8*index:])
+	}
+}
 
 // MementoBytes returns the size of Host.Mementos for a cluster with this many shards.
 func MementoBytes(shards int) int { return shards * 2 * mementoBytes }
@@ -71,15 +95,21 @@ func (g *Group) mementoOffset() int {
 	return MementoBytes(int(g.config.Address.Shard)) + int(g.config.Address.Channel)*mementoBytes
 }
 
-// examineDisk loads the memento and holds the disk against it. There is no
-// memento after a loss of power, or if the last process was killed in the middle of saving it.
-func (g *Group) examineDisk() recovery.Disk {
+// loadMemento finds none in memory after a loss of power, or if the last process was killed in the middle of saving it.
+func (g *Group) loadMemento() {
 	checksum, layout, body := g.mementoSlot()
-	if binary.LittleEndian.Uint32(layout) == mementoLayout && binary.LittleEndian.Uint32(checksum) == crc32.ChecksumIEEE(body) {
-		for index, field := range g.memento.fields() {
-			*field = binary.LittleEndian.Uint64(body[8*index:])
-		}
+	kept, valid := g.kept.open()
+	switch {
+	case binary.LittleEndian.Uint32(layout) != mementoLayout:
+	case binary.LittleEndian.Uint32(checksum) == crc32.ChecksumIEEE(body):
+		g.memento.decode(body)
+	case valid:
+		g.memento = kept
 	}
+}
+
+// examineDisk holds the disk against the memento.
+func (g *Group) examineDisk() recovery.Disk {
 	if g.log.Promised() > g.memento.promised {
 		g.memento.unlistedThrough = g.log.Promised()
 	}
@@ -98,27 +128,31 @@ func (g *Group) examineDisk() recovery.Disk {
 func (g *Group) saveMemento() {
 	checksum, layout, body := g.mementoSlot()
 	binary.LittleEndian.PutUint32(layout, mementoLayout)
-	for index, field := range g.memento.fields() {
-		binary.LittleEndian.PutUint64(body[8*index:], *field)
-	}
+	g.memento.encode(body)
 	binary.LittleEndian.PutUint32(checksum, crc32.ChecksumIEEE(body))
 	if offset := g.mementoOffset(); g.SaveMemento != nil {
 		g.SaveMemento(offset, g.Mementos[offset:offset+mementoBytes])
 	}
+	g.kept.save()
 }
 
 // noteStored records, for a member that votes, how far its log is durable.
 func (g *Group) noteStored(durable raftlog.Point) {
 	g.memento.stored = durable
+	g.kept.retreated = g.log.Last().Before(durable)
 	g.memento.promised = g.promised()
 	g.noteMap(g.config.Version)
 }
 
-// noteWritten is called before the log's end moves to a term.
-func (g *Group) noteWritten(term uint64) {
+// noteWritten is called before the log's end moves to a point.
+func (g *Group) noteWritten(end raftlog.Point) {
 	g.asidesAtChange = g.Asides()
-	if term != g.memento.written {
-		g.memento.written = term
+	if end.Before(g.memento.stored) {
+		g.kept.retreated = true
+		g.kept.save()
+	}
+	if end.Term != g.memento.written {
+		g.memento.written = end.Term
 		g.saveMemento()
 	}
 }

@@ -262,7 +262,7 @@ func (g *Group) persist(message *raftpb.Message) {
 func (g *Group) appendToLog(entries []*raftpb.Entry) {
 	g.member.appends++
 	g.noteChanges(entries)
-	g.noteWritten(entries[len(entries)-1].GetTerm())
+	g.noteWritten(pointOf(entries[len(entries)-1]))
 	g.log.Append(entries, g.writes.start(g.Clock.Elapsed()))
 	g.noteWhenDurable()
 }

@@ -104,6 +104,7 @@ func (g *Group) answer() recovery.Answer {
 	a.Host = g.HostID
 	a.Strikes = g.strikes()
 	a.Check = g.diskCheck.result()
+	a.MustWrite = g.kept.mayOutlastReboot()
 	a.Register, a.Registers = g.register()
 	a.Registers = a.Registers && g.registersForOthers()
 	if g.config.SeenFounding != nil {
@@ -157,7 +158,7 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 
 func (g *Group) askToJoin(leader topology.NodeID, seat uint64) {
 	switch source, wanted := g.source(); {
-	case seat == 0:
+	case seat == 0 || !g.kept.saved():
 	case machineOf(seat) != g.self && g.exhausted(): // it would take a working member's vote, only to sit out
 	case machineOf(seat) != g.self && wanted:
 		if g.Peers.Room(g.self) == peers.Ample && g.startDownload(source, 0) {

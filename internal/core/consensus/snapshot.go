@@ -350,7 +350,7 @@ func (g *Group) install(snapshot mark, from *download) {
 		m.election.vote = raft.None
 	}
 	m.appends++
-	g.noteWritten(snapshot.applied.Term)
+	g.noteWritten(snapshot.applied)
 	g.log.Reset(snapshot.applied, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
 	g.noteWhenDurable()
 	g.writes.after(func() { g.discard(old) })

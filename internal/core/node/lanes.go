@@ -185,5 +185,9 @@ func (s *shared) giveUp(reason error) {
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	s.lapse.Store(&reason)
-	s.keepMemento(0, make([]byte, len(s.mementos)))
+	left := make([]byte, len(s.mementos))
+	if s.config.LocalDisk != 0 {
+		left = consensus.VoidMementos(len(left))
+	}
+	s.keepMemento(0, left)
 }

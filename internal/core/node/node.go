@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/directory"
 	"github.com/quayside/tidemark/internal/core/peers"
@@ -69,6 +70,8 @@ type Config struct {
 	SaveMemento func(offset int, part []byte)
 	// HostID is the same after a reboot, whatever has become of the disks, and differs on any other host.
 	HostID recovery.HostID
+	// LocalDisk is not zero if an operator has declared that the stores never go back to an earlier state.
+	LocalDisk consensus.DiskID
 	// Boot names the machine's present boot, or is zero if that is not known.
 	// Uptime is how long ago that was, as of a moment before the time that New is given.
 	Boot   uint64

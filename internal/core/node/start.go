@@ -120,7 +120,7 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		Host: &consensus.Host{
 			Clock: own.Clock, Peers: others, Log: &n.pacer.gate, State: n.disks[1], Disk: &all.disk,
 			Random: random, Logger: config.Logger, Counters: status.Counters{}, HostID: config.HostID,
-			Mementos: all.mementos, SaveMemento: all.saveMemento, LogLost: config.LogLost,
+			Mementos: all.mementos, SaveMemento: all.saveMemento, LogLost: config.LogLost, LocalDisk: config.LocalDisk,
 			LiftStrike: n.liftStrike, CopyStores: n.copyStores, AskRemoved: n.askRemoved,
 			LogBytes: limits.LogBytes, ChunkBytes: limits.ChunkBytes, CheckpointInterval: limits.CheckpointInterval,
 			Braids:       limits.Braids,

@@ -62,11 +62,12 @@ func (o *Options) config() *config.Config {
 		for number := range o.NodesPerRegion {
 			index := len(settings.Nodes)
 			settings.Nodes = append(settings.Nodes, config.Node{
-				Name:   fmt.Sprintf("%s-%d", region, number+1),
-				Region: region,
-				Client: o.address(clientPorts, index),
-				Peer:   o.address(peerPorts, index),
-				Admin:  o.address(adminPorts, index),
+				Name:      fmt.Sprintf("%s-%d", region, number+1),
+				Region:    region,
+				Client:    o.address(clientPorts, index),
+				Peer:      o.address(peerPorts, index),
+				Admin:     o.address(adminPorts, index),
+				LocalDisk: o.LocalDisks,
 			})
 		}
 	}

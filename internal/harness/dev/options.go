@@ -22,6 +22,7 @@ type Options struct {
 	Port           int              // the first of PortCount ports; default 7000
 	RoundTrips     [3]time.Duration // us–eu, eu–ap and us–ap; default DefaultRoundTrips
 	Secure         bool             // with TLS and a password
+	LocalDisks     bool             // as local_disk in the configuration, for every node
 	BacklogKiB     int              // as in the configuration; default the store's own
 	Shards         int              // of a new cluster; default two for each node of a region
 	Lanes          int              // of each node; default as suits its share of the machine

@@ -75,18 +75,25 @@ func TestATrustedBootstrapDoesNotRenewTheWaitForAccounts(t *testing.T) {
 
 func TestAShardGoesOnAfterAPowerCutWithoutAMachineThatHoldsNoneOfIt(t *testing.T) {
 	t.Parallel()
-	for name, disks := range map[string]func(scene) diskSupply{
-		"on the same disks": func(scene) diskSupply { return (*world.Machine).Backup },
-		"on snapshots":      func(s scene) diskSupply { return backUp(s.Machines) },
+	sameDisks := func(scene) diskSupply { return (*world.Machine).Backup }
+	for name, c := range map[string]struct {
+		disks    func(scene) diskSupply
+		declared declaration
+	}{
+		"on the same disks":       {sameDisks, undeclared},
+		"on the same local disks": {sameDisks, declaredLocal},
+		"on snapshots":            {func(s scene) diskSupply { return backUp(s.Machines) }, undeclared},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			known.Bug(t, "K44", owedRefusal)
-			stageWith(t, 1, sized(4, 4), func(s scene) {
+			if c.declared == undeclared {
+				known.Bug(t, "K44", owedRefusal)
+			}
+			stageWith(t, 1, c.declared.and(sized(4, 4)), func(s scene) {
 				s.Sleep(4 * time.Second)
 				off := slices.DeleteFunc(s.in(ap), func(m *world.Machine) bool { return s.Map.Holds(m.ID, 0) })
 				s.visit(us).gets(strong, "ONCE id INCR "+s.keyIn(0, "before"), "1")
-				supply := disks(s)
+				supply := c.disks(s)
 				s.Sleep(2 * time.Second)
 				s.restoreAll(supply, 0, off...)
 				s.Sleep(15 * time.Second)
@@ -103,7 +110,7 @@ func TestAShardGoesOnAfterAPowerCutWithoutAMachineThatHoldsNoneOfIt(t *testing.T
 }
 
 func TestHiddenWritesStopNoCheckoutThoughNobodyStrikesTheDeadMachines(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "K44", owedRefusal)
-	stageHiddenWrites(t, "some value", func(scene, *world.Machine) {})
+	onlyLocalDisksPass(t, "K44", owedRefusal, func(t *testing.T, disks declaration) {
+		stageHiddenWrites(t, disks, "some value", func(scene, *world.Machine) {})
+	})
 }

@@ -375,8 +375,8 @@ func TestAHealthyRegionKeepsServingWhenAnotherIsTrustedInACut(t *testing.T) {
 // ap reboots in a cut, and at the heal has a backlog that takes it over ten seconds. The stock's latest strong write depends on the end of that.
 func TestARegionThatRebootedInALongCutServesWhileItDrains(t *testing.T) {
 	t.Parallel()
-	play := func(t *testing.T, line string, allowed ...string) {
-		stageWith(t, 1, func(shape *Shape) { sized(3, 2)(shape); shape.Limits.ChunkBytes = 200 }, func(s scene) {
+	play := func(t *testing.T, disks declaration, line string, allowed ...string) {
+		stageWith(t, 1, disks.and(func(shape *Shape) { sized(3, 2)(shape); shape.Limits.ChunkBytes = 200 }), func(s scene) {
 			s.Sleep(4 * time.Second)
 			heal := s.isolate(s.in(ap)...)
 			s.Sleep(3 * time.Second)
@@ -397,11 +397,12 @@ func TestARegionThatRebootedInALongCutServesWhileItDrains(t *testing.T) {
 			s.settlesOn("GET last", "v")
 		})
 	}
-	t.Run("its own keys", func(t *testing.T) { play(t, "GET cart", "scarf") })
+	t.Run("its own keys", func(t *testing.T) { play(t, undeclared, "GET cart", "scarf") })
 	t.Run("a key with a strong write from the cut", func(t *testing.T) {
 		known.Bug(t, "A7a", `stock gave "NOQUORUM"`)
-		play(t, "GET stock", "nil", "1")
+		play(t, undeclared, "GET stock", "nil", "1")
 	})
+	t.Run("that key on local disks", func(t *testing.T) { play(t, declaredLocal, "GET stock", "nil", "1") })
 }
 
 // A strong write of ap's loses its publication, and the others' come behind their backlogs, so ap's sweep waits. In a cut, one of ap's

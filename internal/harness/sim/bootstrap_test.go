@@ -132,8 +132,8 @@ func TestEitherMachineMayRebootBesideOneThatHasLongBeenDead(t *testing.T) {
 // To the voter that stays up, this looks just like having been cut off and left out. Only the strong log could tell it otherwise.
 func TestARebootBesideALongDeadMachineInACut(t *testing.T) {
 	t.Parallel()
-	play := func(t *testing.T, remedy func(scene)) {
-		stageWith(t, 2, fullSize, func(s scene) {
+	play := func(t *testing.T, disks declaration, remedy func(scene)) {
+		stageWith(t, 2, disks.and(fullSize), func(s scene) {
 			stayer, rebooted, dead := s.cast(us)
 			heal := s.isolate(s.in(us)...)
 			dead.Crash()
@@ -152,10 +152,11 @@ func TestARebootBesideALongDeadMachineInACut(t *testing.T) {
 	}
 	t.Run("serves by itself", func(t *testing.T) {
 		known.Bug(t, "A11a", `gave "NOQUORUM"; want ["2"]`)
-		play(t, func(scene) {})
+		play(t, undeclared, func(scene) {})
 	})
+	t.Run("serves by itself on local disks", func(t *testing.T) { play(t, declaredLocal, func(scene) {}) })
 	t.Run("serves once trusted", func(t *testing.T) {
-		play(t, func(s scene) {
+		play(t, undeclared, func(s scene) {
 			s.expectStatus(us, "offers trust-disks", func(r status.Replica) bool { return r.Regional.Trustable })
 			s.trust(us)
 		})

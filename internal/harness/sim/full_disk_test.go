@@ -330,12 +330,12 @@ func TestARegionThatAwaitsTheStrongLogKeepsTheLastOfItsRoom(t *testing.T) {
 }
 
 func TestARegionWhoseDisksAreBareFreesThemAfterAPowerCut(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "C5h", "the region has not freed its backlog")
-	stageWith(t, 1, briefCheckpoints, func(s scene) {
-		s.freesItsBacklog(func(machines []*world.Machine) {
-			giveRoom(peers.Bare, machines...)
-			powerCut(machines)
+	onlyLocalDisksPass(t, "C5h", "the region has not freed its backlog", func(t *testing.T, disks declaration) {
+		stageWith(t, 1, disks.and(briefCheckpoints), func(s scene) {
+			s.freesItsBacklog(func(machines []*world.Machine) {
+				giveRoom(peers.Bare, machines...)
+				powerCut(machines)
+			})
 		})
 	})
 }

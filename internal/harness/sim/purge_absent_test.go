@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/regional"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/status"
@@ -64,8 +63,8 @@ func TestARegionThatMissedAPurgeFencesTheStreamAndGetsAllThatWasKept(t *testing.
 }
 
 // stageRebootInAPurge leaves ap's log in doubt. For all that it can prove, its purge has ended on later disks, and its stream has since reached eu.
-func stageRebootInAPurge(t *testing.T, script func(scene)) {
-	stageWith(t, 1, fullSize, func(s scene) {
+func stageRebootInAPurge(t *testing.T, disks declaration, script func(scene)) {
+	stageWith(t, 1, disks.and(fullSize), func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "INCR n", "1") })
 		s.cutPower(s.in(eu)[1:]...)
 		heal()
@@ -79,17 +78,17 @@ func stageRebootInAPurge(t *testing.T, script func(scene)) {
 }
 
 func TestARegionThatMayHaveGoneBackPurgesOnlyWithBothOthers(t *testing.T) {
-	stageRebootInAPurge(t, func(s scene) {
+	stageRebootInAPurge(t, undeclared, func(s scene) {
 		s.expect(!s.leaderIs(ap, 0, hasPurged), "ap purged without eu, though its own log is in doubt")
 	})
 }
 
 func TestAStrikeEndsTheWaitsBesideAPurgeThatARebootHasInterrupted(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A48", owedRefusal)
-	stageRebootInAPurge(t, func(s scene) {
-		s.foundWithEUStruck()
-		s.visit(us).isOwed(strong, "GET n", "nil")
+	onlyLocalDisksPass(t, "A48", owedRefusal, func(t *testing.T, disks declaration) {
+		stageRebootInAPurge(t, disks, func(s scene) {
+			s.foundWithEUStruck()
+			s.visit(us).isOwed(strong, "GET n", "nil")
+		})
 	})
 }
 

@@ -667,16 +667,16 @@ func (s scene) rebootAndTrust(regions ...hlc.Region) {
 
 // Another shard is stopped in eu, so what eu writes to this one stays hidden abroad. None of that is lost.
 func TestManyHiddenWritesStopNoCheckoutWithAnIDAfterAFounding(t *testing.T) {
-	stageHiddenWrites(t, "some value", scene.strike)
+	stageHiddenWrites(t, undeclared, "some value", scene.strike)
 }
 
 // A region is sent only a window of what it cannot show, which must not keep its stream short of the account.
 func TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID(t *testing.T) {
-	stageHiddenWrites(t, strings.Repeat("v", 4<<10), scene.strike)
+	stageHiddenWrites(t, undeclared, strings.Repeat("v", 4<<10), scene.strike)
 }
 
-func stageHiddenWrites(t *testing.T, value string, remedy func(scene, *world.Machine)) {
-	stageWith(t, 1, sized(5, 10), func(s scene) {
+func stageHiddenWrites(t *testing.T, disks declaration, value string, remedy func(scene, *world.Machine)) {
+	stageWith(t, 1, disks.and(sized(5, 10)), func(s scene) {
 		s.Sleep(4 * time.Second)
 		off := s.in(eu)[:2]
 		shard := 0
@@ -734,14 +734,14 @@ func TestIDsThatCameToTheAgreedStateInSeveralOffersAllReturn(t *testing.T) {
 
 // finishesACopyThoughItsLeadersRestart has ap copy 3,000 writes, which takes 20 to 45 s, while its leader restarts every 8 s.
 func finishesACopyThoughItsLeadersRestart(t *testing.T, beforehand func(scene), write func(index int) string) {
-	finishesACopyThrough(t, beforehand, write, func(s scene) {
+	finishesACopyThrough(t, undeclared, beforehand, write, func(s scene) {
 		leader, _, _ := s.cast(ap)
 		restart(leader)
 	})
 }
 
-func finishesACopyThrough(t *testing.T, beforehand func(scene), write func(index int) string, interruption func(scene)) {
-	stageWith(t, 1, smallBacklog(1), func(s scene) {
+func finishesACopyThrough(t *testing.T, disks declaration, beforehand func(scene), write func(index int) string, interruption func(scene)) {
+	stageWith(t, 1, disks.and(smallBacklog(1)), func(s scene) {
 		s.Sleep(4 * time.Second)
 		s.fillShard(us, 0, "a", 10)
 		s.fillShard(eu, 0, "b", 10)
@@ -762,13 +762,13 @@ func finishesACopyThrough(t *testing.T, beforehand func(scene), write func(index
 }
 
 func TestACopyEndsThoughItsSourceKeepsRecovering(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "K30", "the copy does not end")
-	recoveries := 0
-	finishesACopyThrough(t, func(scene) {}, withManyKeys, func(s scene) {
-		if recoveries++; recoveries <= 12 { // after which it must end
-			s.restartOn(us, (*world.Machine).Backup)
-		}
+	onlyLocalDisksPass(t, "K30", "the copy does not end", func(t *testing.T, disks declaration) {
+		recoveries := 0
+		finishesACopyThrough(t, disks, func(scene) {}, withManyKeys, func(s scene) {
+			if recoveries++; recoveries <= 12 { // after which it must end
+				s.restartOn(us, (*world.Machine).Backup)
+			}
+		})
 	})
 }
 

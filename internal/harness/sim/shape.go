@@ -25,6 +25,8 @@ type Shape struct {
 	Version version.Number
 	// Each node draws its number of lanes from these at every start.
 	LeastLanes, MostLanes int
+	// LocalDisks is as in world.Config.
+	LocalDisks float64
 
 	Clients int
 	Think   time.Duration // a client's mean rest between operations
@@ -98,6 +100,9 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	s.MostLanes = pick(random, 1, 1, 2, 4)
 	if options.Lanes > 0 {
 		s.fixLanes(options.Lanes)
+	}
+	if options.LocalDisks {
+		s.LocalDisks = pick(random, 1, 1, 0.7)
 	}
 	return s
 }

@@ -5,50 +5,49 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 )
 
 func TestAStrikeReachesAMachineThatStartsAfterIt(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "P38", owedRefusal)
-	stageWith(t, 1, fullSize, func(s scene) {
-		s.Sleep(4 * time.Second)
-		stayer, late, dead := s.cast(eu)
-		s.visitAt(stayer).gets(causal, "SET k v", "OK")
-		s.cutPower(late, dead)
-		s.Sleep(7 * time.Second)
-		s.strike(dead)
-		restart(stayer) // so that it does not matter which of the two would propose
-		late.Start()
-		s.Sleep(15 * time.Second)
-		s.visitAt(stayer).isOwed(causal, "GET k", "v")
-		s.strike(dead)
-		s.comesToGet(func() *visitor { return s.visitAt(stayer) }, "GET k", "v")
-		dead.Start()
+	onlyLocalDisksPass(t, "P38", owedRefusal, func(t *testing.T, disks declaration) {
+		stageWith(t, 1, disks.and(fullSize), func(s scene) {
+			s.Sleep(4 * time.Second)
+			stayer, late, dead := s.cast(eu)
+			s.visitAt(stayer).gets(causal, "SET k v", "OK")
+			s.cutPower(late, dead)
+			s.Sleep(7 * time.Second)
+			s.strike(dead)
+			restart(stayer) // so that it does not matter which of the two would propose
+			late.Start()
+			s.Sleep(15 * time.Second)
+			s.visitAt(stayer).isOwed(causal, "GET k", "v")
+			s.strike(dead)
+			s.comesToGet(func() *visitor { return s.visitAt(stayer) }, "GET k", "v")
+			dead.Start()
+		})
 	})
 }
 
 func TestAStrikeOutlastsTheRestartOfEveryNodeThatWasTold(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "P38", `INCR n gave "NOQUORUM"`)
-	stageWith(t, 2, fullSize, func(s scene) {
-		s.Sleep(4 * time.Second)
-		stayer, late, dead := s.cast(eu)
-		s.visitAt(stayer).gets(causal, "INCR n", "1")
-		s.cutPower(late, dead)
-		s.Sleep(7 * time.Second)
-		s.strike(dead)
-		s.Sleep(30 * time.Second)
-		for _, machine := range s.except([]*world.Machine{late, dead}) { // so that no process which was told is left
-			restart(machine)
-			s.Sleep(2 * time.Second)
-		}
-		late.Start()
-		s.Sleep(15 * time.Second)
-		s.visitAt(stayer).gets(causal, "INCR n", "2")
-		dead.Start()
+	onlyLocalDisksPass(t, "P38", `INCR n gave "NOQUORUM"`, func(t *testing.T, disks declaration) {
+		stageWith(t, 2, disks.and(fullSize), func(s scene) {
+			s.Sleep(4 * time.Second)
+			stayer, late, dead := s.cast(eu)
+			s.visitAt(stayer).gets(causal, "INCR n", "1")
+			s.cutPower(late, dead)
+			s.Sleep(7 * time.Second)
+			s.strike(dead)
+			s.Sleep(30 * time.Second)
+			for _, machine := range s.except([]*world.Machine{late, dead}) { // so that no process which was told is left
+				restart(machine)
+				s.Sleep(2 * time.Second)
+			}
+			late.Start()
+			s.Sleep(15 * time.Second)
+			s.visitAt(stayer).gets(causal, "INCR n", "2")
+			dead.Start()
+		})
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
@@ -29,11 +28,8 @@ func TestADeadMachineThatHoldsNothingStopsNoShardWhileAnotherRegionIsAway(t *tes
 			second.Start()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			if strings.HasPrefix(name, "a reboot") {
-				known.Bug(t, "A11a", "still refuses") // which also stops the strong log, with five of its nine gone
-			}
-			stageWith(t, 3, func(shape *Shape) { fullSize(shape); shape.NodesPerRegion = 5 }, func(s scene) {
+		play := func(t *testing.T, disks declaration) {
+			stageWith(t, 3, disks.and(func(shape *Shape) { fullSize(shape); shape.NodesPerRegion = 5 }), func(s scene) {
 				s.Sleep(4 * time.Second)
 				roster, outsider := s.roster(0, us), s.in(us)[4]
 				outsider.Crash()
@@ -45,6 +41,13 @@ func TestADeadMachineThatHoldsNothingStopsNoShardWhileAnotherRegionIsAway(t *tes
 				outsider.Start()
 				roster[2].Start()
 			})
+		}
+		t.Run(name, func(t *testing.T) {
+			if strings.HasPrefix(name, "a reboot") { // which also stops the strong log, with five of its nine gone
+				onlyLocalDisksPass(t, "A11a", "still refuses", play)
+			} else {
+				play(t, undeclared)
+			}
 		})
 	}
 }

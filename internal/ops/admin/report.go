@@ -39,6 +39,8 @@ type Report struct {
 	Host hostid.Host `json:"host,omitzero"`
 	// Rack is the one that the shard map gives, which is the one that placement goes by.
 	Rack string `json:"rack,omitempty"`
+	// LocalDisk is as in the node's configuration.
+	LocalDisk bool `json:"local_disk,omitempty"`
 	// Copies is how many nodes of its region hold each shard.
 	Copies int `json:"copies,omitempty"`
 	// MapNodes is how many machines the node's shard map has ever listed, and MapIndex its own place among them.

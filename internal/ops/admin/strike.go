@@ -74,6 +74,9 @@ func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 	return strike, nil
 }
 
+// localDiskWarning is for the orders that count on a reboot to end a disk's proof.
+const localDiskWarning = "If it had local_disk set, turn that off before any node starts on the disk that is given up.\n"
+
 // Stakes tells an operator what the strike frees and what it may lose.
 func (s *Strike) Stakes() string {
 	var text strings.Builder
@@ -98,6 +101,7 @@ You are vouching that that one is powered off, or has been since it last ran %[1
 Writes that only it holds are given up. If it has stayed on and is ever put back,
 it can serve old data, and writes that are acknowledged from now on can be lost.
 `, s.dead)
+		text.WriteString(localDiskWarning)
 		return text.String()
 	}
 	if s.lostDisk {
@@ -107,6 +111,7 @@ and are not served again even if the disks return. If those are its real disks,
 put them back instead. If %[1]s is a clone, the host that it replaced must be
 powered off.
 `, s.dead)
+		text.WriteString(localDiskWarning)
 		return text.String()
 	}
 	if s.damaged {
@@ -125,6 +130,7 @@ If it returns, it sets its data aside in a folder struck-N, and takes the others
 		fmt.Fprintf(&text, `You are vouching that %s is powered off. If it is only cut off, paused or
 stopped, writes that are acknowledged from now on can be lost too.
 `, s.dead)
+		text.WriteString(localDiskWarning)
 	}
 	return text.String()
 }

@@ -83,6 +83,10 @@ type Node struct {
 	// Its gain was not measured, and it is off because it opens another port, whose address the operator must choose. Turn
 	// it on wherever the cluster is monitored. See journal/seeing.md.
 	Admin string `toml:"admin,omitempty"`
+	// LocalDisk declares that the node's disk never goes back to an earlier state, so that it keeps its proof through a reboot.
+	// A region that loses power during a cut then serves again by itself. It is off because only the operator can know
+	// that, and a false word gives stale reads. Turn it on for disks that have no snapshots. See journal/local-disks.md.
+	LocalDisk bool `toml:"local_disk,omitempty"`
 	// Listen is the host to listen on, if the machine does not have that of its addresses, as behind NAT.
 	Listen string `toml:"listen,omitempty"`
 	// These come before Listen, and give the port too.

@@ -299,8 +299,8 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	err = h.startLanes(node.Config{
 		Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve,
-		StoredBytes: storedBytes,
-		HostID:      recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, OnServed: h.noteServed,
+		StoredBytes: storedBytes, LocalDisk: h.localDisk(),
+		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, OnServed: h.noteServed,
 		Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
 		CheckWrite: func(request *command.Request) *command.Error {
 			return h.guard.Policy().CheckLevel(request, request.Key)

@@ -73,6 +73,7 @@ func (h *host) report() admin.Report {
 	report.Build = release.Current()
 	report.Removed = h.removal.removed.Load()
 	report.Host = h.computer
+	report.LocalDisk = h.addresses.LocalDisk
 	report.StartedAt = h.loop.origin
 	report.LogLinesDropped = h.LogQueue.Dropped()
 	report.Local = h.Identity != nil

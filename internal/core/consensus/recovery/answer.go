@@ -14,7 +14,7 @@ type Disk uint8
 const (
 	// Behind means that the copy is empty, or is known to be older than one that the machine has had.
 	Behind Disk = iota
-	// Unproven means that the machine has lost power since it last voted, so the copy may have been
+	// Unproven means that the machine has lost power since it last voted, and its disk has not been declared local. So the copy may have been
 	// restored from a snapshot without a trace.
 	Unproven
 	// Proven means that the copy holds all that the machine has ever acknowledged or promised.
@@ -78,8 +78,10 @@ type Answer struct {
 	Registers bool
 
 	Strikes Strikes
-	// Check comes last, where a release that knows nothing of it does not read. So it is sent at any version.
+	// The rest comes last, where a release that knows nothing of it does not read. So it is sent at any version.
 	Check Check
+	// MustWrite means that the member's proof outlasts a reboot, so that it can promise nothing while its disk has hung.
+	MustWrite bool
 }
 
 // Votes reports whether the member runs Raft as a voter.
@@ -137,12 +139,13 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Uint(a.UnlistedThrough)
 	a.Register.Encode(w)
 	w.Bool(a.Registers)
-	if a.Check.isZero() {
+	if a.Check.isZero() && !a.MustWrite {
 		a.Strikes.encode(w)
 		return
 	}
 	topology.EncodeIDs(w, a.Strikes)
 	a.Check.encode(w)
+	w.Bool(a.MustWrite)
 }
 
 // DecodeAnswer reads what Encode wrote.
@@ -155,6 +158,6 @@ func DecodeAnswer(r *wire.Reader) Answer {
 		Running: DecodeVoters(r), Logged: DecodeVoters(r), Filled: r.Fixed(),
 		Life: r.Fixed(), Host: HostID(r.Fixed()), History: DecodeHistory(r), SeenFounding: r.Uint(),
 		PromisedWith: DecodeIDs(r), RivalAt: r.Uint(), PromisedTo: DecodeIDs(r), UnlistedThrough: r.Uint(),
-		Register: DecodeRegister(r), Registers: r.Bool(), Strikes: decodeStrikes(r), Check: decodeCheck(r),
+		Register: DecodeRegister(r), Registers: r.Bool(), Strikes: decodeStrikes(r), Check: decodeCheck(r), MustWrite: r.More() && r.Bool(),
 	}
 }

@@ -160,9 +160,10 @@ func Decide(poll Poll) Decision {
 	}
 
 	decision := poll.bootstrapWith(working)
-	if decision.Action != Bootstrap && len(present) > len(working) && poll.remembered(working, best(present).Logged) {
+	mayPromise := poll.those(func(m *Member) bool { return m.Present && !(m.Hung && m.MustWrite) })
+	if decision.Action != Bootstrap && len(mayPromise) > len(working) && poll.remembered(working, best(mayPromise).Logged) {
 		// A hung member cannot write, but it can still say where its log ends, and give up its ID.
-		if withHung := poll.bootstrapWith(present); withHung.Action == Bootstrap {
+		if withHung := poll.bootstrapWith(mayPromise); withHung.Action == Bootstrap {
 			decision = withHung
 		}
 	}

@@ -35,6 +35,9 @@ var (
 	// --upgrades puts every fault beside a rolling upgrade; how much more that finds was not measured. It is off so that most
 	// seeds try a cluster as it usually is. Turn it on after adding a version. See journal/versions.md.
 	upgrades = flag.Bool("upgrades", false, "move machines between two releases all through each run, and raise the gate")
+	// --local-disks tries the proofs that outlast a reboot; how much more that finds was not measured. It is off because reboots
+	// then reach few recoveries. Turn it on after a change to mementos or recovery. See journal/local-disks.md.
+	localDisks = flag.Bool("local-disks", false, "declare most disks local, so that they keep their proof through a reboot")
 	// --spans puts every fault at a step of a span, which other seeds do only by luck. It is off so that most seeds try
 	// faults at any moment. Turn it on after a change to streams or recovery. See journal/spans.md.
 	spans = flag.Bool("spans", false, "aim each fault at a step of the merged spans that heal a cut")
@@ -67,6 +70,7 @@ func simulate() (passed bool) {
 	debug.SetGCPercent(400)
 	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Moves: *moves, Lasting: *lasting, Partial: *lasting && *partial}
 	options.Upgrades = *upgrades
+	options.LocalDisks = *localDisks
 	options.Spans = *spans
 	options.LargeRepairs = *largeRepairs
 	options.Lanes = *lanes

@@ -149,10 +149,33 @@ func (m *Machine) ReplaceDisk(image Image) {
 	if !m.isPresentDisk(image) {
 		m.history.DiskLosses++
 	}
+	if !m.isPresentDisk(image) && (m.Up() || image != m.image) {
+		m.folders++
+		m.folder = m.folders
+	}
 	if m.Up() {
 		m.Crash()
 	}
 	m.image = image
+}
+
+// declareDisk returns what a node that starts is told of its disk.
+func (m *Machine) declareDisk() consensus.DiskID {
+	if share := m.world.LocalDisks; share == 0 || !m.world.Chance(share) {
+		return 0
+	}
+	return consensus.DiskID(m.host<<32 + m.folder + 1)
+}
+
+// DetachDisk ends the node and gives the machine an empty disk. Unlike a copy, the one that is put back is the same disk as before.
+func (m *Machine) DetachDisk() (putBack func()) {
+	m.stop()
+	image, folder := m.image, m.folder
+	m.ReplaceDisk(EmptyImage())
+	return func() {
+		m.ReplaceDisk(image)
+		m.folder = folder
+	}
 }
 
 // isPresentDisk reports whether an image has just been taken of the running node. To restart on that is only to lose power.

@@ -45,13 +45,13 @@ func (m *Machine) Hosting() recovery.Hosting {
 // Shelve has a new machine, with an empty disk and no memento, take the name of this one, whose process must have ended.
 // With that one off in its turn, putBack brings back the first, which has kept its disk and its power.
 func (m *Machine) Shelve() (putBack func()) {
-	image, mementos, host := m.image, bytes.Clone(m.mementos), m.host
+	mementos, host := bytes.Clone(m.mementos), m.host
 	m.hosts++
 	m.host = m.hosts
-	m.ReplaceDisk(EmptyImage())
+	putDiskBack := m.DetachDisk()
 	m.mementos = make([]byte, len(mementos))
 	return func() {
-		m.ReplaceDisk(image)
+		putDiskBack()
 		m.mementos, m.host = mementos, host
 	}
 }

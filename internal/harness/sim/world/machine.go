@@ -47,14 +47,16 @@ type Machine struct {
 	image    Image  // the disk, while switched off
 	mementos []byte // lost with the power
 	// host tells the hardware from the others that have had this name, of which there have been hosts.
-	host, hosts    uint64
-	misledBy       time.Duration
-	diskFull       bool
-	room           peers.Room
-	diskStuckUntil time.Duration
-	hang           *hang // nil unless the disk has hung
-	history        History
-	setAside       []Image
+	host, hosts uint64
+	// folder tells the disk from the others that the name has had, of which there have been folders. A restored copy is another.
+	folder, folders uint64
+	misledBy        time.Duration
+	diskFull        bool
+	room            peers.Room
+	diskStuckUntil  time.Duration
+	hang            *hang // nil unless the disk has hung
+	history         History
+	setAside        []Image
 }
 
 // History counts what has been done to a machine.
@@ -113,7 +115,7 @@ func (m *Machine) Start() {
 	b.log, b.state = b.mount(m.image.log), b.mount(m.image.state)
 	config := node.Config{
 		Self: m.ID, Map: cmp.Or(m.image.besideIdentity, w.founded), OnMap: b.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
-		AskRemoved: b.askRemoved, HostID: recovery.HostID(m.host),
+		AskRemoved: b.askRemoved, HostID: recovery.HostID(m.host), LocalDisk: m.declareDisk(),
 		Boot: uint64(m.host)<<32 + uint64(m.history.PowerLosses) + 1, Uptime: w.now - m.UptimeMissed,
 		LogLost: m.image.logLost, Newest: m.installed(),
 		Send:      m.send,

@@ -35,7 +35,9 @@ type Config struct {
 	FlushDelay time.Duration
 	// SyncTime is the usual time that a healthy disk takes to sync.
 	SyncTime time.Duration
-	Random   *rand.Rand
+	// LocalDisks is the chance, at each start of a node, that its disk has been declared local.
+	LocalDisks float64
+	Random     *rand.Rand
 	// Trace, if not nil, gets the nodes' logs and whatever is passed to Tracef.
 	Trace io.Writer
 }
