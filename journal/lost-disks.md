@@ -165,6 +165,7 @@ At `bfb7f2fe`, 4 of 4,680 fresh seeds asked for earlier disks although at most o
 ## Cost
 
 A region that really has lost its disks is down until someone runs one command. Every recovery from a power cut takes one more round trip to the other regions.
+An order used to end with its recovery too. With one wait, a process that has recovered is proven and needs none, so that rule went.
 An order lapses with a reboot, so a power cut just as the founding is written may have `status` ask again.
 
 ## Tests

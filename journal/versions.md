@@ -90,6 +90,16 @@ It was expected to end with version 3, and for a serving cluster it has. But a c
 backlog by version 4's rule. To refuse such folders would lose far more than it saves. To merge each write by its own version would need a new field in
 version 4's streams or headers, which are released. Unlike the rolling upgrade, though, the stop can be made safe: with the clients stopped, nothing is in flight.
 
+A second look found no fix that keeps both a released format and the promise that stored data opens:
+
+| option | what is wrong with it |
+| --- | --- |
+| A node refuses a folder whose streams still hold a deletion | The hazard is the cluster's, and the refusal one node's. The region with the deadline opens and goes to version 4, and the refused one then has no release that could deliver its `HDEL` under the old rule |
+| Every node waits until all have found their folders clean | A cluster that has lost a machine could not open at all, and any that was killed under load would need an earlier release |
+| Keep the logs at version 3, serving nothing, until the streams have drained | It waits for every region. Nor is it enough: until the key has been reclaimed, a copy or a strong request merges its tombstone again |
+| Have the leader turn an old tombstone into a removal as it arrives | It misses writes that have arrived and are hidden, and a field that was written and then deleted |
+| Go straight to version 5, whose logs could note that they have no write of version 4 | It would skip the gate and the check of counts, and one old disk could raise a whole cluster that still runs 18d0064d |
+
 ### The previous release in tests
 
 The rolling test used to build both releases from one tree, so it could not notice a change to version 4. It now builds 18d0064d from the

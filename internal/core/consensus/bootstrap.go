@@ -48,7 +48,7 @@ const (
 func (g *Group) poll() recovery.Poll {
 	poll := recovery.Poll{Slots: g.config.Seats, Isolated: g.regional() && !g.Peers.HearsEveryRegion()}
 	poll.HasOutsiders = len(g.config.Outsiders) > 0
-	poll.KnownFounded = g.lostDisks.knownFounded
+	poll.KnownFounded = g.knownFounded
 	poll.Members = make([]*recovery.Member, 0, len(g.config.Roster))
 	for _, machine := range g.config.Roster {
 		answer, answered := g.member.rejoin.answers[machine]
@@ -67,7 +67,7 @@ func (g *Group) poll() recovery.Poll {
 
 			PoweredOff:     g.PoweredOff[machine] && !g.Peers.Alive(machine),
 			PredecessorOff: g.Clock.Elapsed() < g.PredecessorOffUntil[hosting],
-			DiskGivenUp:    g.lostDisks.givenUp(machine),
+			DiskGivenUp:    g.diskGivenUp(machine),
 			Forgotten:      g.forgotten(machine),
 		})
 	}

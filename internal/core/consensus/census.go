@@ -140,7 +140,7 @@ func (g *Group) onCopy(from topology.NodeID, theirs recovery.Copy) {
 		g.diskCheck.hear(from, theirs)
 		return
 	}
-	g.lostDisks.knownFounded = g.lostDisks.knownFounded || theirs.Founded
+	g.knownFounded = g.knownFounded || theirs.Founded
 	if copies := g.member.census.copies; copies != nil {
 		copies[from] = heardCopy{Copy: theirs, at: g.Clock.Elapsed()}
 	}

@@ -192,7 +192,6 @@ type Group struct {
 	changes     []*raftpb.Entry
 	disk        recovery.Disk
 	damage      damage
-	lostDisks   LostDisks
 	diskCheck   diskCheck
 	reservation reservation
 	// durable is where the log on the disk ends.
@@ -203,6 +202,8 @@ type Group struct {
 	// AsidesAtChange is how many copies of the stores were begun before the log's latest change.
 	keptAside      bool
 	asidesAtChange int
+	// knownFounded is as in recovery.Poll. It outlasts the census that found it out (see founded.go).
+	knownFounded bool
 	// givingUp means that GiveUpDamaged waits for such a copy.
 	givingUp bool
 	// everyoneHas is how far all members' logs reach, as the leader last said.
@@ -270,7 +271,6 @@ type member struct {
 // Open starts a member on whatever the stores hold.
 func Open(host *Host, config Config) (*Group, error) {
 	g := &Group{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed(), tickedAt: host.Clock.Elapsed()}
-	g.lostDisks.group = g
 	g.diskCheck.group = g
 	g.kept.group = g
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
@@ -304,7 +304,7 @@ func Open(host *Host, config Config) (*Group, error) {
 		g.memento.life = 0 // see local_disk.go
 	}
 	if len(config.Roster) > 0 { // a leftover is only read
-		g.lostDisks.keepVerdict()
+		g.keepVerdict()
 		g.diskCheck.open()
 	}
 	interrupted, resuming := g.findBookmark()

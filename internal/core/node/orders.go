@@ -144,10 +144,10 @@ func (n *Node) StrikePredecessor(successor recovery.Hosting) {
 }
 
 // StrikeEarlierDisks gives up the disks that a running machine had before its present one, with any writes that only they hold.
-// It counts in each log until that has recovered.
+// It counts until either of the two processes ends.
 func (n *Node) StrikeEarlierDisks(machine topology.NodeID) {
 	n.amend(func(o *orders) {
-		o.disks[machine] = consensus.DiskOrder{Boot: n.BootOf(machine), At: n.Clock.Elapsed()}
+		o.disks[machine] = n.BootOf(machine)
 	})
 	n.Peers.Work()
 }

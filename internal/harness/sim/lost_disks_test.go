@@ -513,7 +513,7 @@ func TestAStrikeOfEarlierDisksEndsOneWaitAndNoLaterOne(t *testing.T) {
 }
 
 // Of two lost disks it is enough to give up one. That machine then stays up, so no restart ends its order.
-func TestAStrikeOfEarlierDisksEndsWithItsRecovery(t *testing.T) {
+func TestAStrikeOfOneMachinesEarlierDisksCoversNoOthers(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.writeUnsent()
 		laggard, pair := s.in(us)[0], s.in(us)[1:]
