@@ -103,7 +103,7 @@ func (c *committer) run() {
 		c.committing.Store(true)
 		began := time.Now()
 		needed := framedBytes(commitHeaderBytes + size)
-		for size > 0 && c.room() < needed {
+		for size > 0 && (c.room() < needed || c.condemned(c.newest)) {
 			c.advance(needed)
 		}
 		c.writes = c.queue.take(c.writes[:0], min(c.room(), mostCommitBytes))

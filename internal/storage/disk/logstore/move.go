@@ -25,6 +25,9 @@ func (s *Store) moveDue() (pieceBytes int) {
 	defer s.mutex.Unlock()
 	var live, garbage int
 	for _, full := range s.ring[:max(0, len(s.ring)-1)] {
+		if full.liveBytes > 0 && s.condemned(full) {
+			return moveBytes
+		}
 		live += full.liveBytes
 		if live > 0 { // those before the first live row go by themselves
 			garbage += full.usedBytes - full.liveBytes

@@ -93,7 +93,7 @@ func (k *keeper) step(due, mayAdd bool) error {
 
 	// Files are given up first, since the rest may fail for lack of their room.
 	var err error
-	if due || frugal || (adding && len(k.spares) == 0 && len(k.retired) > 0) {
+	if due || frugal || slices.ContainsFunc(k.retired, k.condemned) || (adding && len(k.spares) == 0 && len(k.retired) > 0) {
 		err = k.publish(due)
 	}
 	if adding && err == nil {
@@ -127,7 +127,7 @@ func (k *keeper) prepare(least, size int) error {
 		panic("logstore: a segment's number or size does not fit its field")
 	}
 	for index, old := range slices.Backward(k.spares) {
-		if old.size < least {
+		if old.size < least || k.condemned(old.segment) {
 			continue
 		}
 		err := k.patient.Rename(k.folder.pathOf(old.name()), k.folder.pathOf(k.nextID.name()))
@@ -197,7 +197,7 @@ func (k *keeper) manifest() manifest {
 }
 
 func (k *keeper) deleteSpares(all bool) error {
-	for len(k.spares) > 0 && (all || time.Since(k.spares[0].since) > spareLifetime) {
+	for len(k.spares) > 0 && (all || k.condemned(k.spares[0].segment) || time.Since(k.spares[0].since) > spareLifetime) {
 		err := k.patient.Remove(k.folder.pathOf(k.spares[0].name()))
 		if err != nil {
 			return err

@@ -62,6 +62,8 @@ type Store struct {
 	committing atomic.Bool
 	starved    atomic.Bool // there was no room for the next segment
 	failure    sync.Once
+	// condemnedBefore is the number of the first segment that no Purge wants gone.
+	condemnedBefore atomic.Uint32
 
 	wakeKeeper, wakeMover signal
 	wakeMarker, closing   signal

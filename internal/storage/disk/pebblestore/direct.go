@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +35,7 @@ type directFS struct {
 	pace      *pace
 	patient   *patient.FS
 	searching *searching
+	freshLogs *atomic.Bool
 }
 
 // windowPool keeps buffers of one size, each aligned to a block.
@@ -71,6 +73,16 @@ func (d *directFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 		return file, nil
 	}
 	return &directReader{newDirectFile(file, d.pace), name, d.patient}, nil
+}
+
+func (d *directFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !d.freshLogs.Load() {
+		return d.FS.ReuseForWrite(old, name, category)
+	}
+	if err := d.Remove(old); err != nil {
+		return nil, err
+	}
+	return d.Create(name, category)
 }
 
 func (d *directFS) Unwrap() vfs.FS { return d.FS }
@@ -117,7 +129,7 @@ func (w *directWriter) Write(content []byte) (int, error) {
 			return 0, err
 		}
 		if w.flushing {
-			w.pace.keep(&w.pace.flush, cap(w.window), began)
+			w.pace.keep(w.pace.flush.Load(), cap(w.window), began)
 		}
 		w.window, w.start = w.window[:0], w.start+int64(cap(w.window))
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// incomingTables are the files that large batches are written to, as many at once. One that a crash leaves is replaced.
+// incomingTables are the files that large batches are written to, as many at once. One that a crash leaves is removed at the next start.
 // A node that is being refilled gets several shards together, and one goroutine could not compress and sync them all.
 var incomingTables = [...]string{
 	"incoming.sst", "incoming-2.sst", "incoming-3.sst", "incoming-4.sst", "incoming-5.sst", "incoming-6.sst",
@@ -21,6 +21,12 @@ var incomingTables = [...]string{
 type incoming struct {
 	path    string
 	written chan error
+}
+
+func (s *Store) removeIncomingTables() {
+	for _, name := range incomingTables {
+		_ = s.files.Remove(s.files.PathJoin(s.folder, name)) // seldom is there one
+	}
 }
 
 // startTables gives the free files to the earliest batches that need one. The caller holds the mutex.

@@ -35,6 +35,8 @@ type pace struct {
 	// Bytes a second, or zero for no limit. A compaction's input is paced, and
 	// not its output: most of what the log's store reads has been deleted.
 	flush, compaction atomic.Int64
+	// purge is the least pace of a compaction while a purge is under way, and otherwise zero.
+	purge atomic.Int64
 	// sharers is how many compactions may run, each at that pace.
 	sharers atomic.Int32
 	// There is no limit while compactions are far behind, while Pebble has stopped writes, or while writes wait for room to be freed.
@@ -94,7 +96,7 @@ func (p *pace) adjust(shape Shape, searches uint64, now time.Time) (wanted bool)
 
 // hurried reports whether compactions are behind, or tables are coming as fast as in a refill.
 func (p *pace) hurried() bool {
-	return p.compactions() > 1 || p.flush.Load() > flushLead*bytesPerSecondPerCompaction
+	return p.compactions() > 1 || p.purge.Load() > bytesPerSecondPerCompaction || p.flush.Load() > flushLead*bytesPerSecondPerCompaction
 }
 
 // compactions returns how many may run at once.
@@ -106,15 +108,17 @@ func (p *pace) compactions() int {
 }
 
 // keep sleeps for what is left of the time that some bytes should take, having begun at start.
-func (p *pace) keep(rate *atomic.Int64, bytes int, start time.Time) {
-	if limit := rate.Load(); limit > 0 && !p.urgent.Load() && !p.stalled.Load() && !p.freeing.Load() {
+func (p *pace) keep(limit int64, bytes int, start time.Time) {
+	if limit > 0 && !p.urgent.Load() && !p.stalled.Load() && !p.freeing.Load() {
 		time.Sleep(time.Duration(bytes)*time.Second/time.Duration(limit) - time.Since(start))
 	}
 }
 
 // keepCompaction is keep for what a compaction has read.
 func (p *pace) keepCompaction(bytes int, start time.Time) {
-	p.keep(&p.compaction, bytes, start)
+	if limit := p.compaction.Load(); limit > 0 {
+		p.keep(max(limit, p.purge.Load()), bytes, start)
+	}
 	if !p.closing.Load() && !p.stalled.Load() && !p.freeing.Load() {
 		time.Sleep(p.ceiling.after(bytes, start, time.Now()))
 	}

@@ -56,6 +56,7 @@ type Store struct {
 	impatient     atomic.Uint64 // counts the batches that had no Patience
 	committing    atomic.Bool
 	deletedSpan   atomic.Bool // since Reclaim last flushed the memtable
+	freshLogs     atomic.Bool // while a purge wants no log written over
 	finished      chan struct{}
 	readers       sync.WaitGroup
 	reads, scans  readPool
@@ -75,7 +76,8 @@ type Store struct {
 	reclaiming     bool
 	reclaimedAt    time.Time
 	stopReclaiming context.CancelFunc
-	collector      collector // belongs to the goroutine that reclaims, while there is one
+	stopPurging    context.CancelFunc // of the latest purge, if there has been one
+	collector      collector          // belongs to the goroutine that reclaims, while there is one
 }
 
 type write struct {
@@ -99,7 +101,7 @@ func Open(folder string, options Options) (*Store, error) {
 	s.scans = readPool{most: func() int { return backgroundCores }, complete: options.Complete}
 	s.patient = patient.New(options.FS, compactionCategory, options.Logger, s.fail)
 	s.syncRecords = syncRecordFS{s.patient, folder, new(stock)}
-	s.files = &directFS{s.syncRecords, &s.pace, s.patient, &s.searching}
+	s.files = &directFS{s.syncRecords, &s.pace, s.patient, &s.searching, &s.freshLogs}
 	if err := s.syncRecords.checkNothingIsMissing(); err != nil {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
@@ -113,6 +115,7 @@ func Open(folder string, options Options) (*Store, error) {
 	s.tableOptions = settings.MakeWriterOptions(0, db.TableFormat())
 	s.tableOptions.DisableValueBlocks = true // as keepFamiliesTogether does for compactions
 	s.readerOptions = settings.MakeReaderOptions()
+	s.removeIncomingTables()
 	s.measure()
 	s.compactions.allow()
 	go s.commitQueued()
@@ -327,6 +330,9 @@ func (s *Store) Close() error {
 	s.closing = true
 	if s.reclaiming {
 		s.stopReclaiming()
+	}
+	if s.stopPurging != nil {
+		s.stopPurging()
 	}
 	s.mutex.Unlock()
 	s.changed.Signal()
