@@ -47,6 +47,7 @@ func main() {
 		newReloadCommand(),
 		newStrongOnlyCommand(),
 		newFeedCommand(),
+		newEraseCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newExportCommand(),

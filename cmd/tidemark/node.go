@@ -23,6 +23,7 @@ func newNodeCommand() *cobra.Command {
   cache_mib = 512  # optional: memory for recently used keys
   backlog_kib = 4194304              # optional: writes that a shard keeps for an absent region
   dead_after = "10m"                 # optional: when a silent node's replicas are rebuilt elsewhere
+  erase_within = "24h"               # optional: how long a deleted value may stay in a node's files
   certificates = "certs"             # for TLS; see "tidemark certs --help"
   users = "users.toml"               # for passwords; see "tidemark user --help"
   strong_only = ["stock:", "hold:"]  # optional: prefixes that refuse weaker writes

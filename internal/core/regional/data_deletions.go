@@ -66,6 +66,11 @@ func (d *data) ReclaimPresses(horizon hlc.Timestamp) bool { return d.pressingRec
 // CollectionPresses reports whether any of those has yet to be collected.
 func (d *data) CollectionPresses() bool { return d.pressingDeletion > d.deletions.Trimmed() }
 
+// DeletionsRetained returns the places of the last deletion that has been collected, and of the last of all.
+func (d *data) DeletionsRetained() (after, last hlc.Timestamp) {
+	return d.deletions.Trimmed(), d.deletions.Last()
+}
+
 // HasDeletionBy reports whether the oldest deletion was queued no later than a time.
 func (d *data) HasDeletionBy(horizon hlc.Timestamp) (has bool) {
 	d.deletions.Read(0, func(_ hlc.Timestamp, record []byte) bool {

@@ -141,6 +141,9 @@ func addsTo(ledger *once.Ledger, key, scopedID []byte, f filed) bool {
 	return !found || held.stamp < f.stamp || held.stamp == f.stamp && held.doubtful() && !f.doubtful()
 }
 
+// Ledger returns the ONCE ids of the newest table, to be read.
+func (d *data) Ledger() *once.Ledger { return d.ledger }
+
 // firstID is where the ids begin among the rows of a copy. They go on to its end.
 func firstID() []byte { return []byte{ledgerRows} }
 

@@ -243,6 +243,9 @@ func (s *spans) trimSpans(through hlc.Vector) {
 	}
 }
 
+// HoldsSpans reports whether some writes are stored in spans, and may not be in the table.
+func (m *Machine) HoldsSpans() bool { return len(m.spans.held) > 0 }
+
 // WouldTrim reports whether trimming the streams this far would remove anything, now or once it has been folded.
 func (m *Machine) WouldTrim(through hlc.Vector) bool {
 	return m.streams.wouldTrim(through) || slices.ContainsFunc(m.spans.held, func(held *heldSpan) bool {

@@ -11,6 +11,7 @@ import (
 const (
 	collectionWork = "rounds of collection"
 	sweepWork      = "rounds of sweeps"
+	erasureWork    = "steps of erasures"
 	recoveryWork   = "steps of recoveries"
 )
 

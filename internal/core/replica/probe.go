@@ -24,6 +24,9 @@ import (
 const (
 	probeMessage byte = iota + 1
 	probeAnswerMessage
+	// These are an inquiry's.
+	questionMessage
+	questionAnswerMessage
 )
 
 const (
@@ -73,6 +76,9 @@ type prober struct {
 	proofs []*proof
 	// answerers has, for each region, the replica that was first to answer the latest probe, or nothing.
 	answerers [hlc.Regions][]topology.NodeID
+
+	// inquiry is that of the latest erasure, if there has been one.
+	inquiry *inquiry
 
 	// Any goroutine may use these.
 	oldest   atomic.Pointer[proof]
@@ -151,6 +157,10 @@ func (r *Replica) receiveProbing(from topology.NodeID, body []byte) error {
 	kind := reader.Byte()
 	number := reader.Fixed()
 	shown := reader.Vector()
+	var asked question
+	if kind == questionMessage {
+		asked = question{number, shown, reader.Stamp(), reader.Stamp()}
+	}
 	switch {
 	case reader.Err() != nil:
 		return reader.Err()
@@ -158,6 +168,10 @@ func (r *Replica) receiveProbing(from topology.NodeID, body []byte) error {
 		r.answerProbe(from, number)
 	case kind == probeAnswerMessage:
 		r.takeProbeAnswer(from, number, shown)
+	case kind == questionMessage:
+		r.answerQuestion(from, asked)
+	case kind == questionAnswerMessage:
+		r.prober.inquiry.takeAnswer(from, number, shown)
 	default:
 		return wire.ErrMalformed
 	}

@@ -50,6 +50,9 @@ type Report struct {
 	Support topology.Support `json:"versions"`
 	// SetAside lists the folders struck-N in the node's data folder.
 	SetAside []string `json:"set_aside,omitempty"`
+	// Damaged lists its folders damaged-N.
+	Damaged []string `json:"damaged_folders,omitempty"`
+	Erasure Erasure  `json:"erasure,omitzero"`
 	// Local means that the node belongs to a local cluster, which has no racks.
 	Local bool `json:"local,omitempty"`
 	Work  Work `json:"work,omitzero"`

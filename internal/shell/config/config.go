@@ -7,6 +7,7 @@
 //	cache_mib = 512  # optional: memory for recently used keys
 //	backlog_kib = 4194304             # optional: writes that a shard keeps for an absent region
 //	dead_after = "10m"                # optional: when a silent node's replicas are rebuilt elsewhere
+//	erase_within = "24h"              # optional: how long a deleted value may stay in a node's files
 //	certificates = "certs"            # optional: a folder; turns on TLS
 //	users = "users.toml"              # optional: a file; turns on passwords
 //	strong_only = ["stock:", "hold:"] # optional: prefixes that refuse weaker writes
@@ -53,6 +54,8 @@ type Config struct {
 	BacklogKiB int `toml:"backlog_kib,omitzero"`
 	// DeadAfter is the silence after which a node's replicas are rebuilt elsewhere.
 	DeadAfter time.Duration `toml:"dead_after,omitzero"`
+	// EraseWithin bounds how long a deleted value stays in a node's files.
+	EraseWithin time.Duration `toml:"erase_within,omitzero"`
 	// Certificates and Users are paths for Locate, and empty when not in use.
 	// They keep strangers out, which has no figure, and are off so that a cluster on loopback needs no setting up. They
 	// cost 21,653 operations per CPU-second against 23,627, at 320,000 a second (docs/performance.md). Turn both on for
@@ -141,6 +144,8 @@ func (c *Config) checkSettings() error {
 		return fmt.Errorf("shards must be from 1 to %d, not %d", slot.Count, c.Shards)
 	case c.DeadAfter != 0 && c.DeadAfter < time.Second:
 		return fmt.Errorf("dead_after must be a second or more, written as \"10m\", and is %v", c.DeadAfter)
+	case c.EraseWithin != 0 && c.EraseWithin < time.Minute:
+		return fmt.Errorf("erase_within must be a minute or more, written as \"24h\", and is %v", c.EraseWithin)
 	case c.BacklogKiB < 0 || c.BacklogKiB > maxBacklogKiB:
 		return fmt.Errorf("backlog_kib must be from 1 to %d, not %d", maxBacklogKiB, c.BacklogKiB)
 	case c.CacheMiB < 0 || c.CacheMiB > maxCacheMiB:

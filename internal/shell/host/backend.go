@@ -116,12 +116,14 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.changeFeed(ctx, words[1], words[2])
 	case is("UPGRADE", 2):
 		return h.upgrade(ctx, words[1])
+	case is("ERASE", 1):
+		return h.eraser.order()
 	case is("FENCE", 1):
 		return h.fence(ctx)
 	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
 		return h.backups.Run(ctx, words[1:])
 	}
-	return "", fmt.Errorf("TIDEMARK supports STATUS, TOP, SIZES, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, " +
+	return "", fmt.Errorf("TIDEMARK supports STATUS, TOP, SIZES, NODES, MAP, RELOAD, FENCE, ERASE, TOKEN-KEY, UPGRADE, " +
 		"CHECK-RESTART, TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | EARLIER-DISKS | REPLACED-BY <host>], " +
 		"FEED ADD or REMOVE <prefix>, RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
 }

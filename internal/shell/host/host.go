@@ -130,6 +130,7 @@ type host struct {
 
 	memento   *memento.Memento // nil if the node does without
 	backups   *service.Service
+	eraser    *eraser // nil if erasure is off
 	endpoint  *transport.Endpoint
 	log       *logstore.Store
 	state     stateKeeper
@@ -137,6 +138,7 @@ type host struct {
 	stuck     atomic.Bool               // the core has been stalled for some seconds
 	diskUsage atomic.Pointer[diskUsage] // the latest reading, since taking one can hang
 	struck    atomic.Pointer[[]string]  // likewise, the folders struck-N
+	damaged   atomic.Pointer[[]string]  // and damaged-N
 	watchdog  diskWatchdog
 	started   atomic.Bool // all of the above are set
 	meter     meter.Meter
@@ -245,6 +247,7 @@ func (h *host) live(ctx context.Context) error {
 		Now:      h.loop.date,
 	})
 	h.frontUsage = front.Usage
+	h.eraser = h.newEraser()
 	h.measureDisk()
 	h.started.Store(true)
 	served := make(chan error, 1)
@@ -252,6 +255,7 @@ func (h *host) live(ctx context.Context) error {
 	go h.watchCore(ctx, front.FailOverdue)
 	go h.watchDisk(ctx)
 	go h.watchStruckFolders(ctx)
+	go h.eraser.run(ctx)
 	go h.watchForHang(ctx)
 	go h.watchMemento(ctx)
 	go h.saveAddresses(ctx)

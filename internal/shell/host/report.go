@@ -60,6 +60,10 @@ func (h *host) report() admin.Report {
 		if struck := h.struck.Load(); struck != nil {
 			report.SetAside = *struck
 		}
+		if damaged := h.damaged.Load(); damaged != nil {
+			report.Damaged = *damaged
+		}
+		report.Erasure = h.eraser.describe()
 		report.Withdrawn = h.watchdog.withdrawn()
 		report.Rack = h.layout.Load().Nodes[h.self].Rack
 		report.Copies = h.layout.Load().Copies(h.self)

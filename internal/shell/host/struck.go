@@ -89,13 +89,16 @@ func (h *host) checkCopy(draft string) error {
 func (h *host) watchStruckFolders(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
 		h.struck.Store(new(h.struckFolders()))
+		h.damaged.Store(new(h.numberedFolders(damagedFolder, maxDamagedFolders)))
 	}
 }
 
 // struckFolders returns the paths of the copies that are in the data folder now.
-func (h *host) struckFolders() (paths []string) {
-	for number := 1; number <= maxStruckFolders; number++ {
-		path := filepath.Join(h.Folder, fmt.Sprintf(struckFolder, number))
+func (h *host) struckFolders() []string { return h.numberedFolders(struckFolder, maxStruckFolders) }
+
+func (h *host) numberedFolders(format string, most int) (paths []string) {
+	for number := 1; number <= most; number++ {
+		path := filepath.Join(h.Folder, fmt.Sprintf(format, number))
 		_, err := os.Stat(path)
 		if err == nil {
 			paths = append(paths, path)

@@ -111,6 +111,9 @@ func (s scrape) disk(report admin.Report) {
 	s.gauge("disk_unwritten_bytes", "Writes that are queued and not yet durable.", float64(report.Disk.UnwrittenBytes))
 	s.gauge("disk_hung_seconds", "How long a write has waited with no answer from the disk.",
 		float64(report.Disk.HungMilliseconds)/1e3)
+	if !report.Erasure.Deadline.IsZero() {
+		s.gauge("erasure_overdue", "1 if the node's files may have values that were deleted more than erase_within ago.", truth(report.Erasure.Overdue))
+	}
 	s.gauge("disk_full", "1 if writes are refused because the disk is full or stuck.", truth(report.DiskFull))
 }
 

@@ -12,6 +12,8 @@ type generation struct {
 	sieve *sieve
 	// unread is the first row that the sieve may lack, since it was restored, or nil.
 	unread []byte
+	// quotes means that some reply may hold a stored value. It is known only of the rows that the sieve has.
+	quotes bool
 }
 
 // nameAt returns where the key and id begin in a row's key.
@@ -38,13 +40,14 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 	l.reading = true
 	var traces []trace
 	var next []byte
-	disk.ScanLater(store, func() { traces, next = l.readTraces(lacking.unread, rowsAtOnce) }, func() {
+	var quoting bool
+	disk.ScanLater(store, func() { traces, quoting, next = l.readTraces(lacking.unread, rowsAtOnce) }, func() {
 		for _, traced := range traces {
 			lacking.sieve.add(traced)
 		}
 		for _, g := range [...]*generation{&l.current, &l.previous} { // it may have aged meanwhile
 			if g.sieve == lacking.sieve {
-				g.unread = next
+				g.unread, g.quotes = next, g.quotes || quoting
 			}
 		}
 		l.reading = false
@@ -53,17 +56,18 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 }
 
 // readTraces reads only the store. Next is nil at the end of the generation.
-func (l *Ledger) readTraces(from []byte, count int) (traces []trace, next []byte) {
+func (l *Ledger) readTraces(from []byte, count int) (traces []trace, quoting bool, next []byte) {
 	span := disk.Span{Start: from, End: disk.Prefixed(from[:l.nameAt()]).End}
-	l.space.Scan(span, disk.Ascending, func(rowKey, _ []byte) bool {
+	l.space.Scan(span, disk.Ascending, func(rowKey, row []byte) bool {
 		if len(traces) == count {
 			next = bytes.Clone(rowKey)
 			return false
 		}
+		quoting = quoting || quotes(row)
 		if _, id := SplitName(rowKey[l.nameAt():]); len(id) > 0 {
 			traces = append(traces, l.traceOf(rowKey, id))
 		}
 		return true
 	})
-	return traces, next
+	return traces, quoting, next
 }

@@ -117,6 +117,7 @@ func (l *Ledger) Remember(key, id, reply []byte) {
 		l.unsavedBytes += len(rowKey) + len(reply)
 		l.current.count++
 		l.current.sieve.add(traced)
+		l.current.quotes = l.current.quotes || quotes(reply)
 	}
 }
 

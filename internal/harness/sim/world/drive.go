@@ -247,6 +247,9 @@ func (m *Machine) ScannedInCore() (log, state int) {
 // LogSyncs returns how many syncs the running node's log store has begun.
 func (m *Machine) LogSyncs() int { return m.boot.log.syncs }
 
+// Log returns the running node's log store, to be read.
+func (m *Machine) Log() disk.Reader { return m.boot.log }
+
 // LogBytes returns the size of the running node's log store.
 func (m *Machine) LogBytes() int { return m.boot.log.Size() }
 

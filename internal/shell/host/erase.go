@@ -1,0 +1,210 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/sys/durable"
+)
+
+// EraseVariable, if it is 1, has a node erase deleted values from its files, in rounds and when it is told to.
+//
+// Without it they can stay readable for ever. It is off because it is new, and rewrites every file of both stores.
+// Turn it on for all once a tester has failed to break it. See journal/erasure.md.
+const EraseVariable = "TIDEMARK_ERASE"
+
+const (
+	defaultEraseWithin = 24 * time.Hour
+	// erasedFile is in the stores' folder, so that it goes back with them.
+	erasedFile        = "erased.json"
+	eraseStepInterval = 100 * time.Millisecond
+	eraseRetry        = 10 * time.Second
+)
+
+var (
+	errErasureOff = errors.New("this node does not erase; start it with " + EraseVariable + "=1")
+	errDisturbed  = errors.New("a replica was refilled or moved here meanwhile")
+)
+
+// erasureRecord is what a node remembers of its rounds.
+type erasureRecord struct {
+	// Since is when the last round that ended had begun, or else when the node first ran with rounds.
+	Since time.Time
+	// Took is zero if none has ended.
+	Took time.Duration
+}
+
+// nextRound leaves a round a third of the bound, or more if the last one needed it. Chance, from 0 to 1, spreads the nodes' rounds.
+func (r erasureRecord) nextRound(bound time.Duration, chance float64) time.Time {
+	lead := max(bound/3, r.Took*5/4) + time.Duration(chance*float64(bound/12))
+	return r.Since.Add(bound - lead)
+}
+
+// eraser runs a node's rounds, one at a time. Each waits until the core has let go of what was deleted before
+// it began, and then has the stores purge their files.
+type eraser struct {
+	host  *host
+	bound time.Duration
+
+	mutex  sync.Mutex
+	record erasureRecord
+	report admin.Erasure
+	// ordered means that an operator waits for a round that has yet to begin.
+	ordered bool
+	// stopPaced ends the present round, unless that is one which an operator has ordered.
+	stopPaced context.CancelFunc
+}
+
+// newEraser returns nil if erasure is off.
+func (h *host) newEraser() *eraser {
+	if os.Getenv(EraseVariable) != "1" {
+		return nil
+	}
+	e := &eraser{host: h, bound: cmp.Or(h.Config.EraseWithin, defaultEraseWithin), stopPaced: func() {}}
+	text, err := os.ReadFile(h.inStores(erasedFile))
+	if err != nil || json.Unmarshal(text, &e.record) != nil {
+		e.record = erasureRecord{Since: time.Now()}
+		go e.save(e.record)
+	}
+	return e
+}
+
+// save may fail, which at worst brings the next round forward.
+func (e *eraser) save(record erasureRecord) {
+	text, _ := json.Marshal(record)
+	if err := durable.WriteFile(e.host.inStores(erasedFile), text); err != nil {
+		e.host.Logger.Warn("cannot note when deleted data was last erased", "error", err)
+	}
+}
+
+// describe may be called on nil.
+func (e *eraser) describe() (report admin.Erasure) {
+	if e == nil {
+		return report
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	report = e.report
+	report.Deadline = e.record.Since.Add(e.bound)
+	report.Overdue = time.Now().After(report.Deadline)
+	if e.record.Took > 0 {
+		report.Through = e.record.Since
+	}
+	return report
+}
+
+// order answers TIDEMARK ERASE. It may be called on nil.
+func (e *eraser) order() (string, error) {
+	if e == nil {
+		return "", errErasureOff
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.ordered = true
+	e.stopPaced()
+	return encode(admin.ErasureOrder{StartedAt: e.host.loop.origin, Round: e.report.Begun + 1})
+}
+
+func (e *eraser) run(ctx context.Context) {
+	chance := rand.Float64()
+	for ; e != nil && ctx.Err() == nil; time.Sleep(eraseStepInterval) {
+		round, stop := context.WithCancel(ctx)
+		began := time.Now()
+		if due, ordered := e.begin(began, chance, stop); due {
+			err := e.erase(round, ordered)
+			if err != nil && round.Err() == nil {
+				e.host.Logger.Warn("a round of erasure must begin again", "reason", err)
+				time.Sleep(eraseRetry)
+			}
+			e.end(began, ordered, err)
+		}
+		stop()
+	}
+}
+
+func (e *eraser) begin(now time.Time, chance float64, stop context.CancelFunc) (due, ordered bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	clockWentBack := now.Before(e.record.Since)
+	if !e.ordered && !clockWentBack && now.Before(e.record.nextRound(e.bound, chance)) {
+		return false, false
+	}
+	if ordered, e.ordered = e.ordered, false; !ordered {
+		e.stopPaced = stop
+	}
+	e.report.Begun++
+	return true, ordered
+}
+
+func (e *eraser) end(began time.Time, ordered bool, failure error) {
+	record := erasureRecord{Since: began, Took: time.Since(began)}
+	if failure == nil {
+		e.save(record)
+		e.host.Logger.Info("erased what was deleted, replaced or expired", "before", began, "took", record.Took.Round(time.Millisecond))
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.report.WaitsFor = ""
+	if failure == nil {
+		e.record, e.report.Ended = record, e.report.Begun
+	} else {
+		e.ordered = e.ordered || ordered
+	}
+}
+
+func (e *eraser) noteObstacle(obstacle status.Obstacle) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.report.WaitsFor = obstacle
+}
+
+func (e *eraser) erase(ctx context.Context, ordered bool) error {
+	h := e.host
+	var parts []*node.Erasure
+	for _, l := range h.lanes {
+		parts = append(parts, node.NewErasure(l.core))
+	}
+	obstacle, begun := e.step(parts)
+	for ; obstacle != "" && ctx.Err() == nil; obstacle, begun = e.step(parts) {
+		e.noteObstacle(obstacle)
+		time.Sleep(eraseStepInterval)
+	}
+	within := e.bound / 4
+	if ordered {
+		within = 0
+	}
+	e.noteObstacle(status.Files)
+	err := ctx.Err()
+	if err == nil {
+		err = h.log.Purge(ctx, within)
+	}
+	if err == nil {
+		err = h.state.Purge(ctx, within)
+	}
+	if err != nil {
+		return err
+	}
+	if _, begunNow := e.step(parts); begunNow != begun {
+		return errDisturbed
+	}
+	return nil
+}
+
+// step returns the first lane's obstacle that has one, and how many erasers all have begun.
+func (e *eraser) step(parts []*node.Erasure) (obstacle status.Obstacle, begun int) {
+	for index, part := range parts {
+		own := status.Checkpoint // of a lane that has halted
+		e.host.lanes[index].loop.run(func() { own = part.Step() })
+		obstacle, begun = cmp.Or(obstacle, own), begun+part.Begun
+	}
+	return obstacle, begun
+}

@@ -1,0 +1,34 @@
+package once
+
+import "bytes"
+
+// quotes reports whether a row may hold a stored value, which a reply can only give as a bulk string.
+// Each owner puts its own fields before the reply, so this looks for such a string's heading anywhere.
+func quotes(row []byte) bool {
+	for {
+		_, rest, found := bytes.Cut(row, []byte{'$'})
+		if !found {
+			return false
+		}
+		row = rest
+		for len(row) > 0 && '0' <= row[0] && row[0] <= '9' {
+			row = row[1:]
+		}
+		if len(row) < len(rest) && bytes.HasPrefix(row, []byte("\r\n")) {
+			return true
+		}
+	}
+}
+
+// QuotesGoneAt returns the Generation by which every present reply that may quote a value has been forgotten.
+// It reports false while the ledger has yet to be read after a restore.
+func (l *Ledger) QuotesGoneAt() (number uint64, known bool) {
+	known = l.current.unread == nil && l.previous.unread == nil
+	switch {
+	case l.current.quotes:
+		return l.number + 2, known
+	case l.previous.quotes:
+		return l.number + 1, known
+	}
+	return l.number, known
+}
