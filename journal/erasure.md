@@ -31,7 +31,7 @@
 - It walks the agreed table beside the region's, outside the core, and makes a strong read of each key whose agreed value is outdated.
   The other remedy was to do that as tombstones are collected. That would miss plain overwrites, and put strong reads on the shop's path.
 
-The stores then implement `disk.Purger`. Nodes need no coordinator, and the operator's command only starts a round on each and watches.
+The stores then implement `purge.Store`. Nodes need no coordinator, and the operator's command only starts a round on each and watches.
 
 **Cost.** A round comes about every 15 hours. On a store of 2.7 GB with 24 sublevels it wrote 5.3 GB. At 1.5 TB, writing the store once would be 28 MB/s on average, by arithmetic.
 

@@ -14,7 +14,7 @@ import (
 )
 
 // Eraser sees to it that no live row of a replica's, in either store, has a value that was deleted, replaced or expired
-// before it began. What is left of those is garbage once the stores' writes are durable, and disk.Purger removes.
+// before it began. What is left of those is garbage once the stores' writes are durable, and purge.Store removes.
 //
 // It deletes nothing itself. Each place that can hold such a value has its own rule for letting go, and the eraser
 // waits for each in turn, in the order in which values pass through them. So it cannot cost a write or a promise.

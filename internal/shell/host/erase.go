@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/storage/disk/purge"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
@@ -183,15 +184,13 @@ func (e *eraser) erase(ctx context.Context, ordered bool) error {
 		within = 0
 	}
 	e.noteObstacle(status.Files)
-	err := ctx.Err()
-	if err == nil {
-		err = h.log.Purge(ctx, within)
+	if obstacle != "" {
+		return ctx.Err()
 	}
-	if err == nil {
-		err = h.state.Purge(ctx, within)
-	}
-	if err != nil {
-		return err
+	for _, store := range []purge.Store{h.log, h.state} {
+		if err := store.Purge(ctx, within); err != nil {
+			return err
+		}
 	}
 	if _, begunNow := e.step(parts); begunNow != begun {
 		return errDisturbed

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/purge"
 )
 
-// Purge implements disk.Purger. It condemns every segment that has a file now, even one that is only ready, since that may
+// Purge implements purge.Store. It condemns every segment that has a file now, even one that is only ready, since that may
 // have been recycled. Commits pass over those, their live rows are moved, and their files are deleted and not used again.
 // That is no more than one turn of the ring, so it is not spread out.
 func (s *Store) Purge(ctx context.Context, _ time.Duration) error {
@@ -21,7 +22,7 @@ func (s *Store) Purge(ctx context.Context, _ time.Duration) error {
 	nothing := new(disk.Batch)
 	nothing.DeleteSpan(disk.Span{Start: []byte{0}, End: []byte{0}})
 	s.Write(nothing, nil)
-	err := disk.Poll(ctx, func() (bool, error) {
+	err := purge.Poll(ctx, func() (bool, error) {
 		s.wakeMover.send()
 		s.wakeKeeper.send()
 		names, err := s.patient.List(s.folder.path)

@@ -12,12 +12,13 @@ import (
 
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
+	"github.com/quayside/tidemark/internal/storage/disk/purge"
 )
 
 // hurriedPurgeBytesPerSecond is about what one core can compact. The ceiling still makes it give way to the log.
 const hurriedPurgeBytesPerSecond = 2 * bytesPerSecondPerCompaction
 
-// Purge implements disk.Purger. It writes every table again. Only one call may be under way.
+// Purge implements purge.Store. It writes every table again. Only one call may be under way.
 func (s *Store) Purge(ctx context.Context, within time.Duration) error {
 	ctx, end, err := s.beginPurge(ctx, within)
 	if err != nil {
@@ -67,7 +68,7 @@ func (s *Store) awaitEarlierViews(ctx context.Context) error {
 	s.mutex.Lock()
 	earlier := slices.Collect(maps.Keys(s.views))
 	s.mutex.Unlock()
-	return disk.Poll(ctx, func() (bool, error) {
+	return purge.Poll(ctx, func() (bool, error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return !slices.ContainsFunc(earlier, func(view *pebble.Snapshot) bool {
@@ -89,7 +90,7 @@ func (s *Store) replaceLogs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return disk.Poll(ctx, func() (bool, error) {
+	return purge.Poll(ctx, func() (bool, error) {
 		present, err := s.namesEndingIn(logSuffix)
 		if err != nil || !overlap(old, present) {
 			return true, err
@@ -129,7 +130,7 @@ func (s *Store) awaitReplacedTables(ctx context.Context) error {
 	}
 	// Those are for later batches, since Open has removed any that a crash left.
 	replaced = slices.DeleteFunc(replaced, func(name string) bool { return slices.Contains(incomingTables[:], name) })
-	return disk.Poll(ctx, func() (bool, error) {
+	return purge.Poll(ctx, func() (bool, error) {
 		tables, err := s.tablesFrom(nil)
 		if err != nil {
 			return false, err

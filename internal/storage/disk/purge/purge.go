@@ -1,12 +1,13 @@
-package disk
+// Package purge is what the stores share in order to rid their files of dead values.
+package purge
 
 import (
 	"context"
 	"time"
 )
 
-// Purger is a store whose files can be rid of the values that it no longer has.
-type Purger interface {
+// Store is a store whose files can be rid of the values that it no longer has.
+type Store interface {
 	// Purge returns nil once no file of the store holds a value that a durable write had replaced or deleted before the
 	// call. So it waits for the views that are open then. It spreads its work over about so long, or hurries if that is zero.
 	Purge(ctx context.Context, within time.Duration) error
