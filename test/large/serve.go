@@ -32,6 +32,7 @@ type serving struct {
 	cacheMiB, otherCacheMiB, pageMiB int
 	programs                         []string
 	label                            string // of the program that is being measured
+	running                          string // the label and the delay with which the subject last started
 	slowDisk, warmUp, measure        time.Duration
 	pages                            *pageCap
 }
@@ -143,9 +144,11 @@ func (s *serving) chill(ctx context.Context, readDelay time.Duration) error {
 }
 
 func (s *serving) try(ctx context.Context, rate int, readDelay time.Duration) error {
-	err := s.chill(ctx, readDelay)
-	if err != nil {
-		return err
+	if wanted := fmt.Sprint(s.label, readDelay); wanted != s.running {
+		if err := s.chill(ctx, readDelay); err != nil {
+			return err
+		}
+		s.running = wanted
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	start := time.Now().Add(4 * time.Second).Truncate(time.Second)
@@ -172,7 +175,7 @@ func (s *serving) try(ctx context.Context, rate int, readDelay time.Duration) er
 	s.profile(fmt.Sprint(s.label, "-", rate, "-", readDelay), min(10*time.Second, s.measure/2))
 	<-timed.Done()
 	after := s.sample(ctx)
-	err = group.Wait()
+	err := group.Wait()
 	if err != nil {
 		return err
 	}
