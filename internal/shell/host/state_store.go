@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/disk/purge"
 	"github.com/quayside/tidemark/internal/storage/disk/runs"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
@@ -25,6 +26,7 @@ const RunsVariable = "TIDEMARK_RUNS"
 // stateKeeper is the state store: Pebble alone, or sorted runs over it.
 type stateKeeper interface {
 	disk.Store
+	purge.Store
 	Copy(folder string) error
 	Close() error
 	Progress() (waiting bool, answers uint64)

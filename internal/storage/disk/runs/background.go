@@ -203,9 +203,17 @@ func (s *Store) CollectGarbage() {
 	s.pebble.CollectGarbage()
 }
 
-// Purge merges every table whole. It returns once no run has a row that was deleted or replaced before the call.
+// Purge implements purge.Store. Pebble comes last, since a conversion leaves dead rows there.
+func (s *Store) Purge(ctx context.Context, within time.Duration) error {
+	if err := s.purgeRuns(ctx); err != nil {
+		return err
+	}
+	return s.pebble.Purge(ctx, within)
+}
+
+// purgeRuns merges every table whole. It returns once no run has a row that was deleted or replaced before the call.
 // So it also waits for any earlier view to be closed, and for a conversion.
-func (s *Store) Purge(ctx context.Context) error {
+func (s *Store) purgeRuns(ctx context.Context) error {
 	purges := s.purges.Add(1)
 	s.purging.Add(1)
 	defer s.purging.Add(-1)

@@ -260,7 +260,7 @@ func TestReadersNeverSeePartOfAWrite(t *testing.T) {
 	}
 	readers.Wait()
 	check(t, s.await(t.Context(), s.Converted))
-	check(t, s.Purge(t.Context()))
+	check(t, s.Purge(t.Context(), 0))
 	check(t, s.Close())
 	expectNoLeak(t, s)
 }

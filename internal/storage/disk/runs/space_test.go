@@ -145,11 +145,11 @@ func TestPurgeErasesADeletedValueAndWaitsForViews(t *testing.T) {
 
 	soon, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	if s.Purge(soon) == nil || !anyFileHas(t, files, s.folder.path, secret) {
+	if s.Purge(soon, 0) == nil || !anyFileHas(t, files, s.folder.path, secret) {
 		t.Error("the purge did not wait for a view that has the value")
 	}
 	view.Close()
-	check(t, s.Purge(t.Context()))
+	check(t, s.Purge(t.Context(), 0))
 	if anyFileHas(t, files, s.folder.path, secret) {
 		t.Error("the value is still on the disk")
 	}
