@@ -19,7 +19,7 @@ func (f *Forgetting) Known() bool { return f.group.everyoneHas >= f.through }
 // Step reports whether the stores have been given the last of the deletions. If not, it hastens them.
 func (f *Forgetting) Step() (done bool) {
 	g := f.group
-	if g.log.Base().Index >= f.through {
+	if g.log.Base().Index >= f.through && (g.archive == nil || g.archive.base.Index >= f.through) {
 		return true
 	}
 	if !f.saving && f.Known() {

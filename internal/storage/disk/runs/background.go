@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
@@ -208,7 +209,20 @@ func (s *Store) Purge(ctx context.Context, within time.Duration) error {
 	if err := s.purgeRuns(ctx); err != nil {
 		return err
 	}
-	return s.pebble.Purge(ctx, within)
+	purged := make(chan error, 1)
+	go func() { purged <- s.pebble.Purge(ctx, within) }()
+	// That waits for the view of Pebble which the current version has, and only a write replaces it.
+	const renewalInterval = 250 * time.Millisecond
+	for {
+		select {
+		case err := <-purged:
+			return err
+		case <-time.After(renewalInterval):
+			if ctx.Err() == nil && s.stopping.Err() == nil {
+				s.Write(new(disk.Batch), nil)
+			}
+		}
+	}
 }
 
 // purgeRuns merges every table whole. It returns once no run has a row that was deleted or replaced before the call.
