@@ -83,8 +83,10 @@ const (
 
 // Disk describes the disk that holds a data folder.
 type Disk struct {
-	FreeBytes      int64 `json:"free_bytes"`
-	TotalBytes     int64 `json:"total_bytes"`
+	FreeBytes  int64 `json:"free_bytes"`
+	TotalBytes int64 `json:"total_bytes"`
+	// StoredBytes is what the node's two stores take of it.
+	StoredBytes    int64 `json:"stored_bytes"`
 	UnwrittenBytes int64 `json:"unwritten_bytes"`
 	// Sublevels is how many of the state store's newest files a search may have to try.
 	Sublevels int `json:"sublevels"`

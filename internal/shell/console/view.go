@@ -48,6 +48,7 @@ type nodeView struct {
 	Cores         float64 `json:"cores"`
 	ResidentBytes uint64  `json:"resident_bytes"`
 	FreeBytes     int64   `json:"free_bytes"`
+	StoredBytes   int64   `json:"stored_bytes"`
 	BacklogBytes  uint64  `json:"backlog_bytes"`
 	RegionalLeads int     `json:"regional_leads"`
 	StrongLeads   int     `json:"strong_leads"`
@@ -123,6 +124,7 @@ func describeNode(answer admin.Answer) nodeView {
 		node.State = "ready"
 	}
 	node.ResidentBytes, node.FreeBytes = report.ResidentBytes, report.Disk.FreeBytes
+	node.StoredBytes = report.Disk.StoredBytes
 	for _, replica := range report.Replicas {
 		node.BacklogBytes += replica.BacklogBytes
 		if replica.Regional.Role == "leader" {

@@ -55,6 +55,7 @@ func (h *host) report() admin.Report {
 	if h.started.Load() {
 		usage := h.diskUsage.Load()
 		report.Disk = admin.Disk{FreeBytes: usage.freeBytes, TotalBytes: usage.totalBytes, UnwrittenBytes: usage.unwrittenBytes}
+		report.Disk.StoredBytes = usage.storedBytes
 		report.Disk.Sublevels = h.state.Shape().Sublevels
 		report.Disk.HungMilliseconds = h.watchdog.hungFor().Milliseconds()
 		if struck := h.struck.Load(); struck != nil {

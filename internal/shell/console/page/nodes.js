@@ -37,7 +37,7 @@ function square(node) {
 function row(node) {
   const { mood, label } = states[node.state];
   const figures = [count(node.rate), `${Math.round(100 * node.cores)}%`, bytes(node.resident_bytes), `${node.regional_leads} + ${node.strong_leads}`];
-  return html("tr", { title: node.why || `${bytes(node.free_bytes)} free on its disk` },
+  return html("tr", { title: node.why || `${bytes(node.stored_bytes)} stored, and ${bytes(node.free_bytes)} free on its disk` },
     html("td", {}, node.name),
     html("td", { class: `state ${mood}` }, label),
     figures.map((text) => html("td", {}, node.state === "down" ? "–" : text)));
@@ -48,7 +48,7 @@ function draw() {
   const wanted = ({ name }) => exact ? name === filter.value : name.includes(filter.value);
   for (const [region, card] of cards) {
     const here = nodes.filter((node) => node.region === region);
-    find("small", card).textContent = `${count(sum(here, "rate"))} requests/s · ${bytes(sum(here, "backlog_bytes"))} of backlog`;
+    find("small", card).textContent = `${count(sum(here, "rate"))} requests/s · ${bytes(sum(here, "stored_bytes"))} stored · ${bytes(sum(here, "backlog_bytes"))} of backlog`;
     find(".squares", card).replaceChildren(...here.map(square));
     find("tbody", card).replaceChildren(...here.filter(wanted).sort((a, b) => rank(a) - rank(b)).map(row));
   }
