@@ -143,6 +143,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err := r.Validate(); err != nil {
 		return err
 	}
+	r.Shop.SkipBooks = r.Shop.SkipBooks || r.LoadOnly
 	if r.shop, err = shop.New(r.Shop, r.cluster); err != nil {
 		return err
 	}
