@@ -221,6 +221,9 @@ func (s *Shop) Open(ctx context.Context) error {
 		if err := s.awaitMarker(ctx, region); err != nil {
 			return err
 		}
+		if err := s.includeEarlierRuns(ctx, region); err != nil {
+			return err
+		}
 	}
 	if !s.untouched && !s.options.SkipBooks {
 		return s.readOpeningBalances(ctx)
@@ -229,6 +232,16 @@ func (s *Shop) Open(ctx context.Context) error {
 		s.stock[item].opening = s.loadedStock(item)
 	}
 	return nil
+}
+
+// includeEarlierRuns moves a region's opening token up to the present, by a write there. A cart's first read is taken as its
+// state. With the marker's token, a replica that lags could rightly give one from before an earlier run's last writes.
+func (s *Shop) includeEarlierRuns(ctx context.Context, region hlc.Region) (err error) {
+	if !s.untouched {
+		guarantee := driver.Guarantee{Level: command.Causal, Token: s.opening[region]}
+		_, s.opening[region], err = s.askOnce(ctx, region, guarantee, "SET", "opened", s.marker())
+	}
+	return err
 }
 
 // awaitMarker reads the marker, and so gets a token that includes all that it depends on.
