@@ -36,7 +36,7 @@ type market struct {
 func BenchmarkShop(b *testing.B) {
 	for _, shape := range []market{
 		{"plain", 40_000, 40_000, 700, 120, 3, 2, false},
-		{"tiny", 50, 50, 700, 120, 3, 2, false},
+		{"long", 10_000, 500, 700, 120, 400, 20, false},
 		{"ids", 40_000, 40_000, 700, 120, 3, 2, true},
 		{"large", 10_000, 4_000, 4096, 300, 40, 50, false},
 	} {

@@ -80,3 +80,14 @@ func (s *Splice) findTotal(held, written *wire.Reader, tallies, heldBytes int) (
 	}
 	return found
 }
+
+// PlainValue returns the Value of an encoded cell without decoding it, if it is live and has nothing but a value.
+func PlainValue(encoded []byte) (value []byte, plain bool) {
+	r := wire.NewReader(encoded)
+	r.Uint()
+	r.Byte()
+	if r.Byte() != hasValue || r.Byte() != 0 {
+		return nil, false
+	}
+	return r.Blob(), true
+}

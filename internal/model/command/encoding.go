@@ -40,7 +40,11 @@ func (c *Command) Encode(w *wire.Writer) {
 
 // Decode reads what Encode wrote. It reuses the command's list of arguments.
 func (c *Command) Decode(r *wire.Reader) {
-	*c = Command{Operation: Operation(r.Byte()), Key: r.Blob(), Arguments: c.Arguments[:0]}
+	arguments := c.Arguments[:0]
+	*c = Command{}
+	c.Operation = Operation(r.Byte())
+	c.Key = r.Blob()
+	c.Arguments = arguments
 	for range r.Count() {
 		c.Arguments = append(c.Arguments, r.Blob())
 	}

@@ -66,8 +66,9 @@ type Arena struct {
 	// latest spares a write, which gets, uses and puts one entry, two of its three searches.
 	latest lookup
 
-	index    index
-	segments atomic.Pointer[[][]byte]
+	index index
+	// segments has where each begins. Every search reads it, so it is a third the size of a list of slices.
+	segments atomic.Pointer[[]*byte]
 }
 
 // lookup is the result of a search. Its entry is nil if there is none.
@@ -103,7 +104,7 @@ func (e entry) fill(content []byte) {
 func New(budget int, keeper Keeper, supply func(size int) []byte) *Arena {
 	a := &Arena{budget: budget, seed: maphash.MakeSeed(), keeper: keeper, supply: supply}
 	a.segmentSize = min(budget/8, SegmentBytes) / alignment * alignment
-	a.segments.Store(new([][]byte))
+	a.segments.Store(new([]*byte))
 	return a
 }
 
@@ -121,7 +122,7 @@ func (a *Arena) hash(owner Owner, key []byte) uint64 {
 
 // from returns the rest of a segment.
 func (a *Arena) from(where place) []byte {
-	return (*a.segments.Load())[where/placesInSegment][where%placesInSegment*alignment:]
+	return unsafe.Slice((*a.segments.Load())[where/placesInSegment], a.segmentSize)[where%placesInSegment*alignment:]
 }
 
 func (a *Arena) at(where place) entry {
@@ -254,7 +255,7 @@ func (a *Arena) allocate(size int) (entry, place) {
 	if len(a.queue) == 0 || a.filled[a.queue[len(a.queue)-1]]+size > a.segmentSize {
 		if len(a.free) == 0 {
 			a.free, a.filled = append(a.free, uint32(len(a.filled))), append(a.filled, 0)
-			a.segments.Store(new(append(*a.segments.Load(), a.supply(a.segmentSize))))
+			a.segments.Store(new(append(*a.segments.Load(), &a.supply(a.segmentSize)[0])))
 		}
 		a.queue, a.free = append(a.queue, a.free[len(a.free)-1]), a.free[:len(a.free)-1]
 	}

@@ -106,18 +106,13 @@ func (b *Batch) readAhead(changes []located, index int) {
 // sort orders changes whose keys agree up to depth, and marks those that are replaced. It takes seven more bytes at a
 // time, because keys share long prefixes and comparing them whole misses the cache.
 func (b *Batch) sort(changes, room []located, depth int, mayRest func()) {
-	const step = 7
 	depth = max(depth, b.sharedStem(changes))
 	for index := range changes {
 		b.readAhead(changes, index)
 		if index%rowsBetweenRests == rowsBetweenRests-1 {
 			mayRest()
 		}
-		var digits [step + 1]byte
-		stem := b.pieces[changes[index].piece].stem
-		ofStem := copy(digits[:step], stem[min(depth, len(stem)):])
-		digits[step] = byte(ofStem + copy(digits[ofStem:step], b.change(changes[index]).Key[max(0, depth-len(stem)):]))
-		changes[index].digits = binary.BigEndian.Uint64(digits[:])
+		changes[index].digits = b.pieces[changes[index].piece].digitsAt(int(changes[index].offset), depth)
 	}
 	sortByDigits(changes, room, mayRest)
 	for len(changes) > 0 {
@@ -136,11 +131,33 @@ func (b *Batch) sort(changes, room []located, depth int, mayRest func()) {
 	}
 }
 
+const step = 7
+
+// digitsAt returns the next step bytes of a change's key, padded with zeros, and then how many of them it has.
+func (p *piece) digitsAt(offset, depth int) uint64 {
+	change := p.packed[offset:]
+	keyEnd := changeHeaderSize + int(binary.LittleEndian.Uint32(change[1:]))
+	from := changeHeaderSize + max(0, depth-len(p.stem))
+	if depth >= len(p.stem) && from+8 <= len(change) { // one load, which may reach beyond the key
+		count := min(keyEnd-from, step)
+		return binary.BigEndian.Uint64(change[from:])&^(math.MaxUint64>>(8*count)) | uint64(count)
+	}
+	var digits [step + 1]byte
+	ofStem := copy(digits[:step], p.stem[min(depth, len(p.stem)):])
+	digits[step] = byte(ofStem + copy(digits[ofStem:step], change[from:keyEnd]))
+	return binary.BigEndian.Uint64(digits[:])
+}
+
 // sortByDigits keeps the order of equals. It makes one pass for each byte in which any differ.
 func sortByDigits(changes, room []located, mayRest func()) {
-	const few = 32
+	const few = 64
 	if len(changes) <= few {
-		slices.SortStableFunc(changes, func(a, b located) int { return cmp.Compare(a.digits, b.digits) })
+		for index, next := range changes {
+			for ; index > 0 && changes[index-1].digits > next.digits; index-- {
+				changes[index] = changes[index-1]
+			}
+			changes[index] = next
+		}
 		return
 	}
 	var differing uint64
@@ -154,11 +171,11 @@ func sortByDigits(changes, room []located, mayRest func()) {
 			continue
 		}
 		mayRest()
-		var starts [256]int
+		var starts [256]uint32
 		for _, change := range from {
 			starts[byte(change.digits>>shift)]++
 		}
-		total := 0
+		total := uint32(0)
 		for digit, count := range starts {
 			starts[digit] = total
 			total += count

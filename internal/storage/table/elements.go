@@ -244,6 +244,25 @@ func (r *Record) Scan(start, end string, order disk.Order, visit func(cell.Part)
 	}
 }
 
+// ScanValues is an ascending Scan of the live elements' values, which it need not decode. It reports false, and
+// does nothing, unless all the elements are cached and shown.
+func (r *Record) ScanValues(start, end string, visit func(name string, value []byte)) (scanned bool) {
+	if r.knownFrom != "" || len(r.newcomers) > 0 || r.hidden > 0 {
+		return false
+	}
+	r.handled += r.effortToScan()
+	cached := r.cachedBetween(start, end, disk.Ascending).rest
+	for index := range cached {
+		next := &cached[index]
+		if value, plain := cell.PlainValue(next.row); plain {
+			visit(next.name, value)
+		} else if decoded := decodeElement(next.row); decoded.Live() {
+			visit(next.name, decoded.Value())
+		}
+	}
+	return true
+}
+
 // scan is Scan for a caller that counts its own effort.
 func (r *Record) scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
 	if start < r.knownFrom {

@@ -71,7 +71,7 @@ func (t *Table) ExpectForeseen(store disk.Store, key []byte) (large *Record) {
 }
 
 func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
-	if !t.MayExpect() {
+	if !t.MayExpect() || !t.MayReadDisk() {
 		return false, nil
 	}
 	record, cached := t.cached(key, getting)

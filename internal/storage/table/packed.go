@@ -1,6 +1,7 @@
 package table
 
 import (
+	"encoding/binary"
 	"slices"
 	"unsafe"
 
@@ -40,13 +41,41 @@ func (r *Record) pack(w *wire.Writer, encodedHead []byte) {
 	w.String(r.knownFrom)
 	w.Count(len(r.elements))
 	w.Count(r.elementBytes)
-	for _, cached := range r.elements {
-		w.Count(len(cached.name))
-		w.Count(len(cached.row))
+	sizesAt := len(w.Bytes)
+	w.Bytes = slices.Grow(w.Bytes, sizesBytes*len(r.elements)+r.elementBytes)[:sizesAt+sizesBytes*len(r.elements)]
+	// Most elements are still side by side where they were unpacked, and are copied together.
+	from, to := 0, 0
+	for index := range r.elements {
+		cached := &r.elements[index]
+		binary.LittleEndian.PutUint32(w.Bytes[sizesAt+sizesBytes*index:], uint32(len(cached.name)<<rowSizeBits|len(cached.row)))
+		offset, unchanged := cached.offsetIn(r.packed)
+		if !unchanged || offset != to {
+			w.Raw(r.packed[from:to])
+			from, to = offset, offset
+		}
+		if unchanged {
+			to += cached.size()
+		} else {
+			w.Bytes = append(append(w.Bytes, cached.name...), cached.row...)
+		}
 	}
-	for _, cached := range r.elements {
-		w.Bytes = append(append(w.Bytes, cached.name...), cached.row...)
+	w.Raw(r.packed[from:to])
+}
+
+// The sizes of an element's name and row share a word. No entry of the arena, and no name, is too large for that.
+const sizesBytes, rowSizeBits = 4, 18
+
+// offsetIn returns where an element is in a packed record, if its name and row are both still the ones there.
+func (e *element) offsetIn(packed []byte) (offset int, found bool) {
+	distance := uintptr(unsafe.Pointer(unsafe.StringData(e.name))) - uintptr(unsafe.Pointer(unsafe.SliceData(packed)))
+	if distance >= uintptr(len(packed)) || len(e.row) == 0 {
+		return 0, false
 	}
+	rowAt := int(distance) + len(e.name)
+	if rowAt >= len(packed) || &packed[rowAt] != &e.row[0] {
+		return 0, false
+	}
+	return int(distance), true
 }
 
 // access is one of the arena's ways to copy an entry out.
@@ -76,14 +105,19 @@ func (r *Record) unpack(t *Table, how access, key []byte) (found bool) {
 	}
 	r.knownFrom = text(reader.Blob())
 	count := reader.Count()
-	r.elements, r.elementBytes = slices.Grow(r.elements, count+1), reader.Count()
-	rest := r.packed[len(r.packed)-r.elementBytes:]
-	for range count {
-		nameEnd := reader.Uint()
-		end := nameEnd + reader.Uint()
-		r.elements, rest = append(r.elements, element{text(rest[:nameEnd]), rest[nameEnd:end:end], r.savedBy}), rest[end:]
-	}
+	r.elements, r.elementBytes = slices.Grow(r.elements, count+1)[:count], reader.Count()
+	sizes, rest := reader.Take(sizesBytes*count), reader.Take(r.elementBytes)
 	reader.Must()
+	for index := range r.elements {
+		word := binary.LittleEndian.Uint32(sizes[sizesBytes*index:])
+		nameEnd := word >> rowSizeBits
+		end := nameEnd + word%(1<<rowSizeBits)
+		cached := &r.elements[index]
+		cached.name = text(rest[:nameEnd])
+		cached.row = rest[nameEnd:end:end]
+		cached.savedBy = r.savedBy
+		rest = rest[end:]
+	}
 	return true
 }
 
