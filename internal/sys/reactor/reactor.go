@@ -130,7 +130,7 @@ func (r *Reactor) Run(helpers int) {
 
 	began := time.Now()
 	if r.naps {
-		r.pace.note(began, len(jobs))
+		r.pace.note(began, len(jobs), r.Usage().Busy)
 	}
 	count := len(jobs)
 	if helpers = min(helpers, count-1, int(time.Duration(count)*r.jobTime/longRound)); helpers > 0 {

@@ -138,7 +138,7 @@ func TestNapsLastOnlyWhileTheySaveWakeUps(t *testing.T) {
 	now := time.Now()
 	run := func(length time.Duration, jobsInPeriod int) (napping bool) {
 		for end := now.Add(length); now.Before(end); now = now.Add(period) {
-			p.note(now, jobsInPeriod)
+			p.note(now, jobsInPeriod, 0)
 		}
 		_, napping = p.pause(now)
 		return napping
@@ -152,6 +152,19 @@ func TestNapsLastOnlyWhileTheySaveWakeUps(t *testing.T) {
 		t.Error("it naps although that has just proved useless")
 	case !run(abstinence, 5):
 		t.Error("it never naps again")
+	}
+}
+
+func TestAReactorThatWorksMostOfTheTimeNaps(t *testing.T) {
+	for share, wanted := range map[time.Duration]bool{30: false, 70: true} {
+		var p pace
+		began := time.Now()
+		for passed := time.Duration(0); passed < 3*window; passed += time.Millisecond {
+			p.note(began.Add(passed), 1, passed*share/100)
+		}
+		if p.napping != wanted {
+			t.Errorf("working %d%% of the time, napping is %v", share, p.napping)
+		}
 	}
 }
 
