@@ -220,8 +220,10 @@ func (t *Tracker) Tick() {
 	for _, other := range t.region.Others() {
 		changed := t.frontier[other] != t.told.frontier[other] || t.wanted[other] != t.told.wanted[other] ||
 			t.needed[t.region] != t.told.needed[t.region]
-		if aggregating && (refresh || draining || changed) {
-			t.tellAbroad(other)
+		if aggregating && (refresh || draining) {
+			t.tellAbroad(other, aggregatorCount)
+		} else if place == 0 && changed { // the first there passes it on, and a refresh makes up for a loss
+			t.tellAbroad(other, 1)
 		}
 	}
 	t.told, t.shardsNews, t.toldAt, t.refreshedAt = t.news, false, t.clock.Elapsed(), t.peers.Beat(refreshEvery)
@@ -240,14 +242,15 @@ func (t *Tracker) choose(candidates []topology.NodeID) []topology.NodeID {
 	return chosen
 }
 
-func (t *Tracker) tellAbroad(region hlc.Region) {
+func (t *Tracker) tellAbroad(region hlc.Region, most int) {
 	var there []topology.NodeID
 	for _, id := range t.peers.Neighbours() {
 		if t.cluster.Nodes[id].Region == region {
 			there = append(there, id)
 		}
 	}
-	for _, id := range t.choose(there) {
+	chosen := t.choose(there)
+	for _, id := range chosen[:min(most, len(chosen))] {
 		t.tell(id, false)
 	}
 }

@@ -89,6 +89,35 @@ func TestEveryNodeDealsItsShardsEvenly(t *testing.T) {
 	}
 }
 
+func TestEachLaneOfAFleetHasOneLeaderAndMatchesItsPeers(t *testing.T) {
+	layout := layoutOf(12, 120)
+	for most, want := range map[int]int{4: 3, 8: 6, 16: 15} {
+		shardsBeside := map[topology.ShardID][]topology.ShardID{}
+		for _, self := range layout.NodesIn(0) {
+			count := node.UsefulLanes(most, layout, self)
+			if count != want {
+				t.Fatalf("with room for %d lanes, node %d takes %d and not %d", most, self, count, want)
+			}
+			first := startLanes(t, node.Config{Map: layout, Self: self, Lanes: count})[0]
+			byLane := make([][]topology.ShardID, count)
+			for _, shard := range layout.Held(self) {
+				byLane[first.LaneOf(shard).Lane()] = append(byLane[first.LaneOf(shard).Lane()], shard)
+			}
+			for _, shards := range byLane {
+				for _, shard := range shards {
+					if layout.Succession(shard)[0] != layout.Succession(shards[0])[0] {
+						t.Errorf("a lane of node %d has shards %v, which have several leaders", self, shards)
+					}
+					if other := shardsBeside[shard]; other != nil && !slices.Equal(other, shards) {
+						t.Errorf("one holder has shards %v in a lane, and another %v", shards, other)
+					}
+					shardsBeside[shard] = shards
+				}
+			}
+		}
+	}
+}
+
 func TestANodeTakesNoLaneThatWouldNotHelp(t *testing.T) {
 	for most, want := range map[int]int{0: 1, 1: 1, 2: 2, 3: 3, 5: 3, 6: 6, 1000: 6} {
 		for _, perRegion := range []int{3, 60} {

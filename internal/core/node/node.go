@@ -105,6 +105,7 @@ type Limits struct {
 	CheckpointInterval time.Duration // how often applied state is written out
 	OnceWindow         time.Duration // the least time for which a ONCE id is remembered
 	DeadAfter          time.Duration // the silence after which a node's replicas are rebuilt elsewhere
+	SpreadLeaders      bool          // even where topology.Map.SharesLeader, so that three nodes meet what larger regions do
 	TombstoneGrace     time.Duration // extra time for which a deletion is kept once every region has it
 
 	// Braids lets a pipeline's writes to different shards share a commit, which makes it several times as fast where one lane leads them.

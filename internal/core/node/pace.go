@@ -6,14 +6,15 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // A round of proposals costs much the same whatever it carries: frames, wake-ups and a sync on every member. So a lane
 // proposes for all its logs at once, and leaves time between its rounds. A lone write waits for nothing.
 //
-// A lane that is given another leader's entries must sync anyway, so it then starts its own round up to half of that
-// time early. Of any two leaders one is always in the later half, and joins the other. A region thus falls into step,
-// with no clock in common.
+// A lane's logs mostly have one leader (topology.Map.SharesLeader, UsefulLanes), but may have several. A lane that is given
+// another leader's entries must sync anyway, so it then starts its own round up to half of that time early. Of any two
+// leaders one is always in the later half, and joins the other. A region thus falls into step, with no clock in common.
 type tempo struct {
 	regional, strong time.Duration // from one round to the next
 	// gather is how long a round's writes may wait for those of the other leaders, so that all share one sync.
@@ -44,8 +45,9 @@ type pacer struct {
 
 	beganAt  time.Duration // when the latest regional round did
 	strongAt time.Duration // when the next strong round may
-	// awaited is how many regional logs have yet to write in this round, or zero once the gate has opened for it.
-	awaited int
+	// awaited is the leaders that have yet to write in this round, or none once the gate has opened for it.
+	awaited []topology.NodeID
+	writers []topology.NodeID // the leaders whose entries this dispatch has written
 }
 
 // load tells whether a lane is busy, so that the cost of its rounds delays requests more than longer rounds would.
@@ -112,10 +114,13 @@ func (p *pacer) strongWanted() bool {
 
 // releaseAt returns when the gate must open at the latest. Between rounds it holds only what no weaker request waits for.
 func (p *pacer) releaseAt() time.Duration {
-	if p.awaited > 0 {
+	switch {
+	case !p.load.busy: // at once
+		return p.gate.releasedAt
+	case len(p.awaited) > 0:
 		return p.beganAt + p.tempo().gather
 	}
-	return p.gate.releasedAt + p.tempo().regional + p.tempo().gather
+	return p.gate.releasedAt + p.tempo().regional + crowdedTempo.gather
 }
 
 // earlier returns when dispatch next has something to do, if that is before limit.
@@ -135,14 +140,16 @@ func (p *pacer) earlier(limit time.Duration) time.Duration {
 
 // dispatch starts the rounds that are due, and passes on what the logs have to write and send.
 func (p *pacer) dispatch(now time.Duration) (started bool) {
-	p.gate.closed = p.load.crowded
-	writers := p.dispatchLogs(peers.RegionalLog)
-	if p.regionalDue(now, writers > 0) {
+	// An idle store would commit the first log's entries by themselves, and the rest would wait for two syncs.
+	p.gate.closed = true
+	p.writers = p.writers[:0]
+	p.dispatchLogs(peers.RegionalLog)
+	if p.regionalDue(now, len(p.writers) > 0) {
 		started = true
 		p.beganAt = now
-		p.awaited = len(p.logs[peers.RegionalLog])
+		p.awaitLeaders()
 		p.braid(func() { p.propose(peers.RegionalLog) })
-		writers += p.dispatchLogs(peers.RegionalLog)
+		p.dispatchLogs(peers.RegionalLog)
 	}
 	if now >= p.strongAt && p.strongWanted() {
 		started = true
@@ -150,11 +157,22 @@ func (p *pacer) dispatch(now time.Duration) (started bool) {
 		p.strongAt = now.Truncate(p.tempo().strong) + p.tempo().strong
 		p.propose(peers.StrongLog)
 	}
-	p.awaited = max(p.awaited-writers, 0)
-	if !p.gate.closed || (writers > 0 && p.awaited == 0) || now >= p.releaseAt() {
+	p.awaited = slices.DeleteFunc(p.awaited, func(leader topology.NodeID) bool { return slices.Contains(p.writers, leader) })
+	if (len(p.writers) > 0 && len(p.awaited) == 0) || now >= p.releaseAt() {
 		p.release(now)
 	}
+	p.gate.closed = p.load.busy
 	return started
+}
+
+// awaitLeaders has the gate wait for every leader's part of the round, if the tempo gathers them.
+func (p *pacer) awaitLeaders() {
+	p.awaited = p.awaited[:0]
+	for _, log := range p.logs[peers.RegionalLog] {
+		if p.tempo().gather > 0 && !slices.Contains(p.awaited, log.Leader()) {
+			p.awaited = append(p.awaited, log.Leader())
+		}
+	}
 }
 
 func (p *pacer) propose(channel peers.Channel) {
@@ -163,20 +181,19 @@ func (p *pacer) propose(channel peers.Channel) {
 	}
 }
 
-// dispatchLogs returns how many of the logs wrote anything.
-func (p *pacer) dispatchLogs(channel peers.Channel) (writers int) {
+// dispatchLogs notes the leader of each regional log that writes.
+func (p *pacer) dispatchLogs(channel peers.Channel) {
 	for _, log := range p.logs[channel] {
 		before := p.gate.writes
 		log.Dispatch()
-		if p.gate.writes > before {
-			writers++
+		if p.gate.writes > before && channel == peers.RegionalLog {
+			p.writers = append(p.writers, log.Leader())
 		}
 	}
-	return writers
 }
 
 func (p *pacer) release(now time.Duration) {
-	p.awaited = 0
+	p.awaited = p.awaited[:0]
 	if p.gate.holding() {
 		p.dispatchLogs(peers.StrongLog) // so that their entries share the sync
 		p.gate.release(now)
@@ -186,5 +203,5 @@ func (p *pacer) release(now time.Duration) {
 func (n *Node) tickLoad() {
 	n.pacer.load.note(n.Clock.Elapsed(), n.RegionalCommands, &n.limits)
 	n.Busy = n.pacer.load.busy
-	n.Peers.SetRemoteSpacing(n.pacer.tempo().strong)
+	n.Peers.SetSpacing(peers.Spacing{Unhurried: n.pacer.tempo().regional, Remote: n.pacer.tempo().strong})
 }

@@ -129,7 +129,8 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		Cluster: own.Map, Frontier: frontier.New(own.Map, others, own.Clock), Cache: n.newCache(random),
 		SpanWrites: limits.SpanWrites, LeapWrites: limits.LeapWrites, SpanBytes: limits.SpanBytes,
 		BacklogBytes: limits.BacklogBytes, OnceWindow: limits.OnceWindow, TombstoneGrace: limits.TombstoneGrace,
-		CheckWrite: config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
+		SpreadLeaders: limits.SpreadLeaders,
+		CheckWrite:    config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}
 	n.setUpBraids()
 	n.Crowded = func() bool { return n.load() > n.limits.Requests/2 }

@@ -34,6 +34,15 @@ const (
 	remoteSpacing   = 2 * time.Millisecond
 )
 
+// Spacing is how much further apart a busy lane lets its frames be.
+type Spacing struct {
+	// Unhurried is for a frame within the region that has nothing for which a causal or eventual request waits.
+	// Most of its messages then leave with the next round's.
+	Unhurried time.Duration
+	// Remote is for all frames to other regions.
+	Remote time.Duration
+}
+
 // frameBytes is the size at which a frame is sent without waiting for the flush.
 const frameBytes = 1 << 20
 
@@ -49,7 +58,7 @@ type Peers struct {
 	conversations []conversation    // by node
 	pending       []topology.NodeID // those with a frame to send
 	inbox         inbox
-	remoteSpacing time.Duration
+	spacing       Spacing
 
 	condition   condition
 	refreshedAt time.Duration
@@ -63,8 +72,9 @@ type conversation struct {
 	connection Connection
 	outbox     wire.Writer
 	openedAt   time.Duration // when the outbox was
-	dueAt      time.Duration
-	spare      []byte // the last frame's storage
+	dueAt      time.Duration // when it may be sent
+	hurriedAt  time.Duration // the same, once it has something urgent
+	spare      []byte        // the last frame's storage
 
 	orders    []order // of its latest boots
 	overtaken bool    // its latest message came after one that it had sent later
@@ -132,6 +142,9 @@ func (p *Peers) Send(to topology.NodeID, address Address, encode func(*wire.Writ
 		return // it is in a later map
 	}
 	other := p.open(to)
+	if address.Channel == RegionalLog || address.Channel == Forwarding {
+		other.dueAt = other.hurriedAt
+	}
 	if appendMessage(&other.outbox, address, encode); len(other.outbox.Bytes) >= frameBytes {
 		p.transmit(to)
 	}
@@ -147,8 +160,8 @@ func (p *Peers) open(to topology.NodeID) *conversation {
 	return other
 }
 
-// SetRemoteSpacing lets frames to other regions be further apart than usual.
-func (p *Peers) SetRemoteSpacing(spacing time.Duration) { p.remoteSpacing = spacing }
+// SetSpacing holds from the next frame to each peer.
+func (p *Peers) SetSpacing(spacing Spacing) { p.spacing = spacing }
 
 // Earlier returns when Flush next has something to send, if that is before limit.
 func (p *Peers) Earlier(limit time.Duration) time.Duration {
@@ -183,12 +196,19 @@ func (p *Peers) transmit(to topology.NodeID) {
 	if p.clock.Since(other.openedAt) > LongestStep {
 		frame = frame[:headerSize] // this process has stood still, and the header would pass the messages off as new
 	}
-	spacing := regionalSpacing
-	if !p.Near(to) {
-		spacing = max(remoteSpacing, p.remoteSpacing)
-	}
-	other.dueAt = p.clock.Elapsed().Truncate(spacing) + spacing
+	p.scheduleNext(to)
 	p.transmitVia(p.route(to), to, frame)
+}
+
+// scheduleNext says how soon another frame may follow the one that is leaving now.
+func (p *Peers) scheduleNext(to topology.NodeID) {
+	other, now := &p.conversations[to], p.clock.Elapsed()
+	spacing, unhurried := regionalSpacing, p.spacing.Unhurried
+	if !p.Near(to) {
+		spacing, unhurried = max(remoteSpacing, p.spacing.Remote), 0
+	}
+	other.hurriedAt = now.Truncate(spacing) + spacing
+	other.dueAt = max(other.hurriedAt, now+unhurried)
 }
 
 func (p *Peers) transmitVia(via, to topology.NodeID, frame []byte) {

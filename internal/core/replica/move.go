@@ -14,8 +14,12 @@ import (
 // placements reads where the two logs should be from the map.
 func (r *Replica) placements() (regional, strong consensus.Placement) {
 	shard := &r.Cluster.Shards[r.shard]
-	r.holders = r.Cluster.Holders(r.shard)
-	regional = consensus.Placement{Roster: r.Cluster.HoldersIn(r.shard, r.region), Seats: len(shard.Rosters[r.region]), Version: shard.Since}
+	r.holders = r.Cluster.Succession(r.shard)
+	if r.SpreadLeaders {
+		r.holders = r.Cluster.Holders(r.shard)
+	}
+	near := slices.DeleteFunc(slices.Clone(r.holders), func(id topology.NodeID) bool { return r.Cluster.Nodes[id].Region != r.region })
+	regional = consensus.Placement{Roster: near, Seats: len(shard.Rosters[r.region]), Version: shard.Since}
 	strong = consensus.Placement{Roster: r.holders, Seats: len(r.holders) - len(shard.Leaving), Version: shard.Since}
 	for _, region := range r.region.Others() {
 		regional.Abroad = append(regional.Abroad, r.Cluster.HoldersIn(r.shard, region))

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // quickMachines has every node lead a shard, on disks so quick that only pacing makes writes share a sync.
@@ -57,6 +60,32 @@ func TestRoundsAreSharedOnlyWhileThereIsACrowd(t *testing.T) {
 			median := light[len(light)/2]
 			s.expect(median < 800*time.Microsecond, "a write on its own usually took %v", median)
 		}
+	})
+}
+
+func TestARegionOfThreeHasOneLeaderAndKeepsOneWhenThatDies(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) {
+		quickMachines(shape)
+		shape.Limits.SpreadLeaders = false
+	}, func(s scene) {
+		leadersSeenBy := func(witness *world.Machine) map[*world.Machine]bool {
+			leaders := map[*world.Machine]bool{}
+			for shard := range topology.ShardID(s.shape.Shards) {
+				_, regional := s.leaders(witness, shard)
+				leaders[regional] = true
+			}
+			return leaders
+		}
+		first, second, third := s.in(us)[0], s.in(us)[1], s.in(us)[2]
+		s.Sleep(4 * time.Second)
+		s.expect(maps.Equal(leadersSeenBy(third), map[*world.Machine]bool{first: true}), "the first machine does not lead every shard")
+		s.offerWrites(30_000, 120*time.Millisecond)
+		_, crowded := s.offerWrites(30_000, 100*time.Millisecond)
+		s.expect(slices.Max(crowded) < 4*time.Millisecond, "a write in a crowd took %v", slices.Max(crowded))
+		s.switchOff(first)
+		s.Sleep(4 * time.Second)
+		s.expect(maps.Equal(leadersSeenBy(third), map[*world.Machine]bool{second: true}), "the second machine has not taken over every shard")
+		s.switchOn(first)
 	})
 }
 

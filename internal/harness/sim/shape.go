@@ -104,6 +104,7 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	if options.LocalDisks {
 		s.LocalDisks = pick(random, 1, 1, 0.7)
 	}
+	s.Limits.SpreadLeaders = random.IntN(2) == 0
 	return s
 }
 

@@ -168,11 +168,22 @@ func TestAStrongRequestFetchesBothCopiesOfItsKeyTogether(t *testing.T) {
 			machine.DiskDelay = slowDisk
 			defer func() { machine.DiskDelay = 0 }()
 		}
+		const longestFetch = 4 * slowDisk
+		ordinary := 0
 		for key := range keys / 2 {
-			began := s.Now()
+			began, waitsBefore, fetchesBefore := s.Now(), s.counter(us, "reads from disk"), s.counter(us, "keys fetched")
 			failure := reader.askPatiently(strong, "GET", fmt.Sprint("stock", key))
-			s.expect(failure == "" && s.Now()-began < 4*slowDisk+300*time.Millisecond, "a read took %v: %s", s.Now()-began, failure)
+			waits := s.counter(us, "reads from disk") - waitsBefore
+			s.expect(waits <= 1, "a read waited for the disk %d times", waits)
+			limit := longestFetch + 300*time.Millisecond
+			if s.counter(us, "keys fetched")-fetchesBefore <= 2 {
+				ordinary++
+			} else { // the table had to fetch one of the copies again
+				limit += longestFetch
+			}
+			s.expect(failure == "" && s.Now()-began < limit, "a read took %v: %s", s.Now()-began, failure)
 		}
+		s.expect(ordinary > keys/4, "only %d reads fetched each copy once", ordinary)
 	})
 }
 

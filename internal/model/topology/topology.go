@@ -199,9 +199,11 @@ func (m *Map) Slots(shard ShardID) (first, last int) {
 }
 
 // Holders lists a shard's nodes in every region: the home region's first, and those leaving last.
-func (m *Map) Holders(shard ShardID) []NodeID {
-	held, others := &m.Shards[shard], m.Home.Others()
-	return slices.Concat(held.Rosters[m.Home], held.Rosters[others[0]], held.Rosters[others[1]], held.Leaving)
+func (m *Map) Holders(shard ShardID) []NodeID { return m.Shards[shard].holders(m.Home) }
+
+func (s *Shard) holders(home hlc.Region) []NodeID {
+	others := home.Others()
+	return slices.Concat(s.Rosters[home], s.Rosters[others[0]], s.Rosters[others[1]], s.Leaving)
 }
 
 // HoldersIn lists those of a shard's Holders that are in one region. The result must not be changed.

@@ -15,7 +15,7 @@ type routes struct {
 	layout  *topology.Map
 	nodes   []topology.NodeID // of this region
 	serving []topology.NodeID // those of them that clients should use, of which there is at least one
-	leaders []topology.NodeID // by shard; nil if they are not known
+	leaders []topology.NodeID // by shard; nil if they are not known, or do not matter
 }
 
 // routes may wait for the core.
@@ -25,7 +25,10 @@ func (s *Server) routes() routes {
 	}
 	view := s.config.Backend.RegionView()
 	r := s.routesTo(nil)
-	r.leaders = view.Leaders
+	// Any holder can serve, so a node that leads every shard is not given every client.
+	if !r.layout.SharesLeader(r.layout.Nodes[s.config.Self].Region) {
+		r.leaders = view.Leaders
+	}
 	for _, id := range r.nodes {
 		if !slices.Contains(view.Lost, id) {
 			r.serving = append(r.serving, id)

@@ -1,0 +1,93 @@
+# One leader for a lane
+
+## The problem
+
+At 400,000 requests a second, each of nine nodes had one lane that was 86 to 88% busy, and more than half of that was the cost of
+rounds and not of requests. With `--shards 1` it was 62%. A fleet's node with 30 shards used two cores at 7,000 requests a second,
+and sent 12,000 frames. The aim was that a round should cost what its lanes and peers need, whatever the number of shards.
+
+A profile of the lanes (Xeon, 400,000 a second, cores over nine nodes) showed where the difference lay:
+
+| | six shards | one shard |
+| --- | ---: | ---: |
+| applying entries, and taking requests | 3.7 | 3.0 |
+| Raft, and our code around it | 1.9 | 0.9 |
+| the system calls of frames | 1.05 | 0.9 |
+| ticks | 0.4 | 0.2 |
+| outside the lanes: the log's commits | 1.0 | 0.5 |
+
+Six shards do not only mean six logs. They also meant three leaders, each with rounds, frames and syncs of its own.
+
+## Options
+
+1. **Logs that carry several shards.** Every rule of recovery, every move and every snapshot is of one log and one shard. A carrier
+   would have to split whenever one of its shards moved. Not built.
+2. **Shards that split,** so that a cluster could start with one. A split would meet streams, backlogs, spans, `ONCE` ids, cursors and
+   the register of foundings, and existing clusters would gain nothing. Not built.
+3. **A Raft of our own,** with no allocation for a message. The library took 0.7 of the lanes' 7.7 cores, so that is the most that this
+   could save. Not built.
+4. **A round that handles all of a peer's logs as one.** Give each lane one leader. Its round is then one frame to each follower, one
+   sync on each member and one frame back, however many logs it carries. Only the entries still go by shards. Chosen.
+
+## What was built
+
+- Where all of a region's shards have the same holders, one node leads them all (`topology.Map.SharesLeader`).
+- Where a node's shards go round three leaders, it takes a multiple of three lanes (`node.UsefulLanes`). The deal in turn then gives each
+  lane one leader, and the same shards as a lane of each peer, so no frame is handed from one lane to another.
+- A round's entries reach the log store together. An idle store used to commit the first log's alone, and the rest waited for two syncs.
+- A frame within the region that has nothing urgent waits for the next round's (`peers.Spacing`).
+- News of the frontier goes abroad by one link for each pair of regions. The refresh, five times a second, still uses all nine.
+- A loop that is busy more than half of the time naps, and is not woken ([threads](threads.md)).
+
+The order of leaders is worked out from the map, and is not stored in it. We first changed the rosters themselves. But a founding map is
+made from the configuration, so two releases would have given one number to two maps, and a map that is as founded is never planned again,
+so existing clusters would have gained nothing.
+
+Cluster clients were sent to each shard's leader, which would have put them all on one node. In a region of three they now go by the rosters.
+
+## Measurements
+
+EPYC, 32 cores, three alternating runs of 6 s, with 60,000 items and users. The host took 2.5 and 3.8 cores in the third pair.
+
+| nine nodes, six shards | before | after |
+| --- | --- | --- |
+| cores at 20,000 | 7.9, 7.8, 7.8 | 6.3, 6.2, 6.8 |
+| cores at 400,000 | 16.2, 15.5, 15.8 | 14.2, 14.0, 14.5 |
+| a causal write's p99 there, ms | 14.8, 14.8, 16.3 | 13.3, 11.3, 19.7 |
+| a lane is busy: the mean; the most | 87%; 90% | 73%; 84% |
+| a node's frames a second; syncs | 4,100; 1,120 | 2,460; 510 |
+
+| twelve nodes, 30 shards each, 10,000 requests a second | four lanes, before | three lanes, after |
+| --- | --- | --- |
+| cores | 21.5, 21.2, 18.6 (starved by the host) | 13.6, 13.6, 13.7 |
+| a node's frames a second | 9,300 | 3,650 |
+
+On the Xeon, in single runs at 400,000, the first, third and fifth changes together took the lanes from 82% to 69%, against 62% with one shard. So they
+give two thirds of what shared logs could. With the fourth, a node's frames within the region fell from 2,260 a second to 2,060, in separate runs on the EPYC. The others were timed one by one only in an
+earlier prototype, where one leader saved 4% of the CPU, and one sync and one link showed nothing alone.
+
+## What it costs
+
+- The leader's lane is busier than its followers', 84% against about 67%, and it sets the limit.
+- When that machine dies, every shard of the region elects. When another dies, none does.
+- Many of the simulator's scripts part one shard from the others by cutting off its leader. With one leader they would test less, so scripts keep
+  the leaders spread (`Limits.SpreadLeaders`), as larger regions have them. Half of the random seeds, and all tests of real clusters, run with one.
+
+## What failed
+
+| tried, at 420,000 on the EPYC, switching each second | write p50 / p99, ms |
+| --- | --- |
+| neither | 5.9 / 16.1 |
+| a follower forwards proposals only every 0.6 ms, or with another frame | 5.5 / 14.6, and 4% fewer frames; within the noise |
+| each entry reveals only a quarter of the other regions' writes that wait | 5.8 / 15.7 |
+
+We had guessed that the tail came from reveals in lumps. But turns of over 2.5 ms had the same mix of work as all others. They were turns in which
+the thread had lost its processor.
+
+Two and three lanes on nine nodes and 32 cores answered more than one at 800,000, but did not lower the tail at 600,000: 19 ms against 21 on the Xeon, and, with two, 33 against 34 on the
+EPYC. Threads then waited 16 s a second for processors.
+
+## What is left
+
+An entry still costs each member about 38 µs on the Xeon, most of it in cache misses, and each shard commits the other regions' closed time 200
+times a second whether or not it has writes. Only shared logs would end those.
