@@ -49,7 +49,7 @@ same data. DIR/cluster.json lists the nodes, and DIR/NAME.log is each one's log.
 	// --local-disks lets a region recover from a power cut with no other. It is off, as in a real configuration. Turn it on
 	// to try that. See journal/local-disks.md.
 	flags.BoolVar(&options.LocalDisks, "local-disks", false, "give every node local_disk = true, so that it keeps its proof through a crash")
-	flags.IntVar(&options.BacklogKiB, "backlog-kib", 0, "writes that a shard keeps for an absent region (default 4 GiB)")
+	flags.IntVar(&options.BacklogKiB, "backlog-kib", 0, "writes that a shard keeps for an absent region (default by the free disk)")
 	flags.IntVar(&options.Shards, "shards", 0, "shards of a new cluster (default two for each node of a region)")
 	flags.IntVar(&options.Lanes, "lanes", 0, "threads that share each node's shards (default by its share of the cores)")
 	flags.StringSliceVar((*[]string)(&options.StrongOnly), "strong-only", nil,

@@ -21,7 +21,7 @@ func newNodeCommand() *cobra.Command {
   home = "eu"      # optional: the region nearest the other two; default the second
   shards = 12      # optional: default two for each node of a region
   cache_mib = 512  # optional: memory for recently used keys
-  backlog_kib = 4194304              # optional: writes that a shard keeps for an absent region
+  backlog_kib = 4194304              # optional: writes that a shard keeps for an absent region; by default, by the free disk
   dead_after = "10m"                 # optional: when a silent node's replicas are rebuilt elsewhere
   erase_within = "24h"               # optional: how long a deleted value may stay in a node's files
   certificates = "certs"             # for TLS; see "tidemark certs --help"

@@ -28,7 +28,7 @@ type orders struct {
 	retiringSince time.Duration
 
 	diskFull, diskExhausted, diskSpent, diskBare, diskCramped bool
-	diskBehind                                                bool
+	diskBehind, diskRoomy                                     bool
 }
 
 func newOrders() *orders {
@@ -66,6 +66,7 @@ func (n *Node) followOrders() {
 	n.TrustedUntil = latest.trustedUntil
 	n.Retiring = latest.retiring
 	n.DiskCramped = latest.diskCramped
+	n.DiskRoomy = latest.diskRoomy
 	n.Clock.Observe(latest.operatorClock)
 	n.Peers.SetRoom(latest.room())
 }
@@ -103,6 +104,9 @@ func (n *Node) SetDiskBare(bare bool) { n.amend(func(o *orders) { o.diskBare = b
 
 // SetDiskCramped says whether the disk may have too little room for a compaction. If it is exhausted too, it then takes no other region's writes at all.
 func (n *Node) SetDiskCramped(cramped bool) { n.amend(func(o *orders) { o.diskCramped = cramped }) }
+
+// SetDiskRoomy says whether the disk has room for backlogs beyond Limits.BacklogBytes. At first it has not.
+func (n *Node) SetDiskRoomy(roomy bool) { n.amend(func(o *orders) { o.diskRoomy = roomy }) }
 
 // Strike lets blocked groups go on without a silent machine, accepting the
 // loss of writes that only it still holds. It lasts until that machine is heard from, and covers nothing that the machine

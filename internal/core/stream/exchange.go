@@ -61,6 +61,8 @@ type Config struct {
 	Room func() peers.Room
 	// DiskCramped reports whether this disk may have too little room for a compaction.
 	DiskCramped func() bool
+	// DiskRoomy reports whether backlogs may grow past BacklogBytes on this disk.
+	DiskRoomy func() bool
 	// StrongLogCaughtUp reports whether this replica can publish what the strong log has.
 	StrongLogCaughtUp func() bool
 }

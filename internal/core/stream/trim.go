@@ -1,8 +1,10 @@
 package stream
 
 import (
+	"math"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
@@ -48,11 +50,20 @@ func (e *Exchange) Trim() (through hlc.Vector) {
 		}
 		// This reads what it passes, so it must not go beyond what will be trimmed.
 		if stalledAt < through[origin] {
-			through[origin] = max(stalledAt, e.Machine.TrimPoint(origin, uint64(e.BacklogBytes), through[origin]))
+			through[origin] = max(stalledAt, e.Machine.TrimPoint(origin, e.bound(), through[origin]))
 		}
 		through[origin] = e.paceTrim(origin, through[origin])
 	}
 	return through
+}
+
+// bound returns how much of a stream is kept for a stalled region. A backlog costs that region's clients less than a copy
+// of the shard does, so there is no bound while the disks have room.
+func (e *Exchange) bound() uint64 {
+	if e.DiskRoomy() && e.Room() == peers.Ample {
+		return math.MaxUint64
+	}
+	return uint64(e.BacklogBytes)
 }
 
 // revealedIn returns how far a region has revealed an origin's stream, as that is here.
@@ -98,7 +109,7 @@ func (e *Exchange) exported() (through hlc.Timestamp) {
 func (e *Exchange) paceTrim(origin hlc.Region, through hlc.Timestamp) hlc.Timestamp {
 	last := &e.trims[origin]
 	_, _, size := e.Machine.Retained(origin)
-	long := size > uint64(windowChunks*e.ChunkBytes) && size <= uint64(e.BacklogBytes)
+	long := size > uint64(windowChunks*e.ChunkBytes) && size <= e.bound()
 	if long && !e.Machine.InMemory(origin, through) && e.Clock.Since(last.at) < trimEvery {
 		return min(through, last.through)
 	}

@@ -51,6 +51,7 @@ type Config struct {
 	Shards   int      `toml:"shards,omitzero"`
 	CacheMiB int      `toml:"cache_mib,omitzero"`
 	// BacklogKiB bounds the writes that a shard keeps for an absent region, which past it copies the whole shard.
+	// By default the free disk does.
 	BacklogKiB int `toml:"backlog_kib,omitzero"`
 	// DeadAfter is the silence after which a node's replicas are rebuilt elsewhere.
 	DeadAfter time.Duration `toml:"dead_after,omitzero"`

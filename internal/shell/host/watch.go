@@ -56,7 +56,7 @@ func (h *host) watchMemento(ctx context.Context) {
 }
 
 func (h *host) watchDisk(ctx context.Context) {
-	var exhausted, spent, bare, cramped, behind atomic.Bool
+	var exhausted, spent, bare, cramped, behind, roomy atomic.Bool
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
 		h.convertWhenAllowed()
 		usage := h.measureDisk()
@@ -72,6 +72,9 @@ func (h *host) watchDisk(ctx context.Context) {
 		}
 		if now := usage.cramped(); cramped.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskCramped(cramped.Load()) })
+		}
+		if now := h.Config.BacklogKiB == 0 && usage.roomy(); roomy.Swap(now) != now {
+			go h.loop.run(func() { h.core.SetDiskRoomy(roomy.Load()) })
 		}
 		if now := usage.exhausted(); exhausted.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskExhausted(exhausted.Load()) })
@@ -140,6 +143,10 @@ func (u diskUsage) exhausted() bool {
 
 // cramped means that a compaction might not fit if other regions' writes took a little more.
 func (u diskUsage) cramped() bool { return u.freeBytes < min(u.stateBytes, compactionBytes)*5/4 }
+
+// roomy means that backlogs may go on growing. What it leaves is for the heal, in which the spans lie beside them, and
+// for the followers, whose disks a leader does not see until they are full.
+func (u diskUsage) roomy() bool { return u.freeBytes > max(u.totalBytes/4, 2*u.reserve()) }
 
 // spent means that the node must not even catch up for a shard that needs it.
 func (u diskUsage) spent() bool { return u.freeBytes < u.reserve()/4 }

@@ -152,7 +152,7 @@ func (s scrape) replicas(replicas []status.Replica) {
 	s.gauge("replicas", "Shards that this node holds.", float64(len(replicas)))
 	s.gauge("replicas_repairing", "Shards that are being checked or rebuilt from other regions.", repairing)
 	s.gauge("backlog_bytes", "Writes kept for regions that lack them.", backlogBytes)
-	s.gauge("largest_backlog_bytes", "The largest backlog of any one shard, which is what backlog_kib limits.", largestBacklog)
+	s.gauge("largest_backlog_bytes", "The largest backlog of any one shard, which is what backlog_kib limits if it is set.", largestBacklog)
 }
 
 // lag and logs leave out what a node that is apart thinks of its region, since the alerts take the worst of those.
