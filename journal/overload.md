@@ -17,4 +17,39 @@ The table has not been measured again.
 **Rejected, by reasoning.** Refusing reads that are in the cache: the refusal costs as much as the answer. Judging by how late timers
 run: one pause would then refuse the burst that follows it.
 
-**What is left.** Starved nodes still call themselves unwell and pass leadership round, dozens of times in such a run.
+Starved nodes still call themselves unwell and pass leadership round, dozens of times in such a run.
+
+## Holding the queues short
+
+**Problem.** The rule above only kept a node from dying. Offered twice its capacity, a cluster answered writes after a second or more, and left thousands
+in doubt. On one core, a flood of `RESERVE` collapsed from about 1,000 answers a second to under 100, because all the work went to requests that had run out of time.
+
+| option | result |
+| --- | --- |
+| A lower fixed threshold, always in force. | Reasoned: it refuses a client with a long pipeline, and everybody during a failover. |
+| A limit that follows the rate of answers. | Reasoned: beside a slow disk it falls to its least and stays there, since the refusals keep it closed. |
+| A throttle for each shard and kind, which closes only once answers have been slow, and then aims at a margin above their time with no queue (`core/throttle`). | It ended the collapse: 1,000 to 1,200 a second on that core, with none in doubt. But for the shop on eight cores it changed almost nothing. |
+| **That, with refusals in the server, and word of a flood shared among all of a node's throttles.** | Chosen. |
+
+**The wrong guess** was that the queue is in the core. Most of it was in the clients' sockets, since a connection is not read past 1,024 open requests.
+And throttles that stayed open took whatever the closed ones gave up. So the server refuses a connection that has not been emptied for 30 ms, before it checks the token (`server/flood.go`).
+It cannot tell a flood from one client that loads data as fast as it can, so a flood takes four connections, or a core that is refusing anyway.
+
+A first trigger needed only two slow answers in a row, and refused 9% of a closed loop of 30 KB writes for no gain. It now needs 32.
+
+`scripts/benchmarks overload` ran three times each way, alternately, with nine nodes on 12 EPYC cores and the generator on the other 20. The figures are for the fourth to
+seventh second of each flood. A p99 is the range of those seconds over all three runs, in milliseconds. The throttles and the server's part were not timed singly.
+
+| flood, offered a second | answered a second, before; after | p99 before | p99 after | in doubt, before; after |
+| --- | --- | --- | --- | --- |
+| the shop, 1,400,000 | 560,000 to 589,000; 585,000 to 679,000 | reads 381 to 827, writes 770 to 1,589, strong about 2,000 | reads 137 to 293, writes 242 to 432, strong 618 to 1,081 | 708 to 4,807; 0 |
+| reads, 3,600,000 | 1,866,000 to 1,998,000; 1,633,000 to 1,912,000 | 146 to 258 | 75 to 113 | |
+| writes, 300,000 | 158,000 to 175,000; 101,000 to 127,000 | 819 to 1,237 | 110 to 169 | 0; 0 |
+| `RESERVE` of one key, 80,000 | 32,000 to 35,000; 32,000 to 38,000 | 946 to 2,089 | 311 to 721 | 987 to 14,945; 0 |
+| `INCR` of one key, 600,000 | 267,000 to 309,000; 201,000 to 234,000 | 2,179 to 2,949 | 1,925 to 2,343 | 0; 0 |
+
+The cluster was healthy within 2.1 s of each flood's end, against 3.2. The generator shed part of the first two floods and the last by itself, since it has only so many users, so less than that reached the nodes.
+
+**What is left.** The aim was a p99 under 100 ms, and only reads come near it. The nodes refuse just enough to keep up, so the cores stay full, and nine processes then wait for each other's
+turns on them. Writes lose a quarter of their best rate, which came from very large batches. The flood of one count gained nothing. It has one thread and one connection
+for each node, so the queue is probably in the generator, but that was not checked.

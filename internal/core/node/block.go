@@ -16,7 +16,7 @@ import (
 // BLOCK is a loop around an ordinary read, at the client's node.
 //
 //  1. Set a watch on the key, and then serve the read. So no change can fall between the two.
-//  2. If the reply has nothing new, keep it and sleep. The read is then not in progress: it is no load, no strain and
+//  2. If the reply has nothing new, keep it and sleep. The read is then not in progress: it is no load and
 //     no reason to stay awake.
 //  3. When the watch fires, begin again. When the time is up or the client has gone, give the reply that was kept.
 //
@@ -227,7 +227,7 @@ func (b *blockedRead) readAgain() {
 		return
 	}
 	// The replica here might go on answering that nothing is new.
-	c := n.begin(b.nextAttempt(), b.answered)
+	c := n.begin(b.nextAttempt(), nil, b.answered)
 	c.Reroute = n.reroute
 	if target := n.targetFor(c, b.shard, topology.Nobody); target != topology.Nobody {
 		n.forward(c, b.shard, target)

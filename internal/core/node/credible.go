@@ -43,7 +43,7 @@ func needsCredence(request *command.Request) bool {
 // serveWhenCredible holds a request until news of its timestamps has come. It
 // shares the bound on tokens that wait for the frontier, and is refused at it.
 func (n *Node) serveWhenCredible(request *command.Request, done func(command.Response)) {
-	c := n.begin(request, done)
+	c := n.begin(request, nil, done)
 	c.PutOff = true
 	if n.load() > n.limits.Requests/2 {
 		c.Fail(errIncredible)

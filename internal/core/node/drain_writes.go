@@ -18,7 +18,7 @@ func (n *Node) DrainWrites(timeout time.Duration, done func([]status.Progress, e
 		done(nil, nil)
 	}
 	for _, held := range n.held {
-		held.DrainWrites(n.begin(&command.Request{Timeout: timeout}, func(response command.Response) {
+		held.DrainWrites(n.begin(&command.Request{Timeout: timeout}, nil, func(response command.Response) {
 			if response.Error != nil {
 				failure = response.Error
 			}

@@ -228,7 +228,7 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		return
 	}
 	n.forwarder.serving++
-	c := n.begin(request, func(response command.Response) {
+	c := n.begin(request, n.throttleFor(shard, request), func(response command.Response) {
 		n.forwarder.serving--
 		if n.shared.config.OnServed != nil {
 			n.shared.config.OnServed(from, request, response.Error)

@@ -42,6 +42,10 @@ type shared struct {
 	confirmFor, confirmBy atomic.Uint64
 
 	reach atomic.Pointer[hlc.Vector]
+	// floods counts the signs that the node is offered more than it can do.
+	floods atomic.Uint64
+	// shedding has a bit for each lane that has just refused weaker requests for their number.
+	shedding atomic.Uint64
 
 	stopped      atomic.Uint64 // a bit for each lane that another has found stopped
 	reached      atomic.Uint64 // an hlc.Timestamp

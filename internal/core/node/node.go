@@ -168,7 +168,7 @@ type Node struct {
 
 	inProgress   int
 	inOtherLanes int
-	strain       strain
+	admission    admission
 	arrivals     call.Waitlist // for the frontier
 	polled       hlc.Vector
 	parked       call.Waitlist // for somewhere to go
@@ -374,6 +374,7 @@ func (n *Node) tick() {
 	n.tickLulls()
 	n.tickCatchUp()
 	n.tickAbsences()
+	n.tickAdmission()
 	if n.Owns(directory.Shard) {
 		n.shared.directory.Tick()
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/call"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/core/throttle"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/timeline"
@@ -83,7 +84,7 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 		done(response)
 		return
 	}
-	c := n.begin(request, done)
+	c := n.begin(request, n.throttleFor(shard, request), done)
 	c.Reroute, c.BeganAt = n.reroute, beganAt
 	if request.Pipelined && request.SeesRegion() && !request.Operation.Writes() {
 		n.confirmAll(c)
@@ -165,7 +166,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 		request.Chain = nil // links can wait on their connection, and must not get other requests refused
 	}
 	switch {
-	case n.load()+weight(request) > n.limits.Requests && n.load() > 0, n.strain.refuses(n.working(), n.Clock.Elapsed()):
+	case n.load()+weight(request) > n.limits.Requests && n.load() > 0, n.throttled(shard, request):
 		n.Counters["requests shed"]++
 		return command.Response{Error: errTooManyRequests}, true
 	case writes && n.orders.diskFull && n.orders.diskBehind:
@@ -205,14 +206,17 @@ func (n *Node) working() int {
 	return n.inProgress - n.arrivals.Len() - n.AwaitingProofs - count - size/weightBytes
 }
 
-// begin counts a request as in progress until it is answered.
-func (n *Node) begin(request *command.Request, done func(command.Response)) *replica.Call {
+// begin counts a request as in progress until it is answered, and in a throttle unless that is nil.
+func (n *Node) begin(request *command.Request, counted *throttle.Throttle, done func(command.Response)) *replica.Call {
 	if request.Timeline == nil && n.shared.config.OnServed != nil {
 		request.Timeline = new(timeline.Timeline)
 		request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
 	}
 	load := weight(request)
 	n.inProgress += load
+	if counted != nil {
+		counted.Begin()
+	}
 	began, local := n.Clock.Elapsed(), request.Level != command.Strong && request.Operation.Writes() && n.Frontier.Includes(request.Past.Vector)
 	// Deadlines are noticed only at ticks.
 	deadline := n.Clock.Elapsed() + min(request.Timeout, longestWait) - min(2*busyTick, request.Timeout/4)
@@ -221,8 +225,14 @@ func (n *Node) begin(request *command.Request, done func(command.Response)) *rep
 		invariant.Check(11, !c.Answered, "a call was answered twice")
 		c.Answered = true
 		request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
-		if n.inProgress -= load; local && response.Error == nil && !c.PutOff {
-			n.strain.note(began, n.Clock.Elapsed())
+		n.inProgress -= load
+		if counted != nil {
+			counted.End()
+			if worked := response.Error == nil || c.InDoubt; worked && !c.PutOff {
+				counted.Note(began, request.Timeout, n.pressure(), n.Clock.Elapsed())
+			}
+		}
+		if local && response.Error == nil && !c.PutOff {
 			n.Pace.Note(n.Clock.Since(began), n.working() > crowd, n.Clock.Elapsed())
 		}
 		done(response)

@@ -139,6 +139,9 @@ func (c *Connection) read(buffer []byte) (int, error) {
 // Queued returns how long the input in hand may have waited in the socket, because the served code was not reading.
 func (c *Connection) Queued() time.Duration { return max(c.input.queued, c.unemptied.queued) }
 
+// Unemptied returns how long it is since the socket was last found empty, or for less if megabytes have been read since.
+func (c *Connection) Unemptied() time.Duration { return c.unemptied.queued }
+
 // WaitedSince says that input may have been in the socket from before it was accepted. Call it before Serve.
 func (c *Connection) WaitedSince(since time.Time) {
 	if c.input.readAt.IsZero() || since.Before(c.input.readAt) {

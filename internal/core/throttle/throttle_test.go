@@ -1,0 +1,119 @@
+package throttle
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// model is several throttles, each of which stands for a node, in front of one queue.
+type model struct {
+	random    *rand.Rand
+	throttles []Throttle
+	now       time.Duration
+	// A request takes service of the queue's time, and then delay more.
+	service, delay time.Duration
+	freeAt         time.Duration
+	running        []request // in the order in which they end
+}
+
+type request struct {
+	throttle   *Throttle
+	began, end time.Duration
+}
+
+type outcome struct {
+	offered, refused int
+	latencies        []time.Duration
+}
+
+func newModel(seed uint64, throttles int) *model {
+	m := &model{random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, service: 20 * time.Microsecond, delay: 3 * time.Millisecond}
+	for range throttles {
+		m.throttles = append(m.throttles, New(Local))
+	}
+	return m
+}
+
+// offer sends a multiple of the queue's capacity, unevenly among the throttles.
+func (m *model) offer(load float64, length time.Duration) (o outcome) {
+	for end := m.now + length; m.now < end; {
+		m.now += time.Duration(m.random.ExpFloat64() * float64(m.service) / load)
+		for ; len(m.running) > 0 && m.running[0].end <= m.now; m.running = m.running[1:] {
+			done, pressure := m.running[0], Light
+			if done.throttle.inProgress > 256 {
+				pressure = Crowded
+			}
+			done.throttle.End()
+			done.throttle.Note(done.began, usualTimeout, pressure, done.end)
+			o.latencies = append(o.latencies, done.end-done.began)
+		}
+		o.offered++
+		chosen := &m.throttles[m.random.IntN(2*len(m.throttles)-1)/2]
+		if chosen.Refuses(usualTimeout, 0, m.now) {
+			o.refused++
+			continue
+		}
+		chosen.Begin()
+		m.freeAt = max(m.freeAt, m.now) + m.service
+		m.running = append(m.running, request{chosen, m.now, m.freeAt + m.delay})
+	}
+	slices.Sort(o.latencies)
+	return o
+}
+
+func (o outcome) p99() time.Duration { return o.latencies[len(o.latencies)*99/100] }
+
+func TestAFloodIsAnsweredNearCapacityWithAShortQueue(t *testing.T) {
+	for seed, load := range []float64{1.5, 2, 2, 5} {
+		m := newModel(uint64(seed), 1+3*seed)
+		m.offer(0.5, time.Second)
+		m.offer(load, 8*time.Second)
+		const length = 5 * time.Second
+		flood := m.offer(load, length)
+		if used := time.Duration(len(flood.latencies)) * m.service; used < length*95/100 || flood.p99() > 100*time.Millisecond {
+			t.Errorf("at %v times the capacity, the queue worked for %v of %v, and the p99 was %v", load, used, length, flood.p99())
+		}
+		m.offer(0.8, time.Second)
+		if after := m.offer(0.8, 3*time.Second); after.refused > 0 {
+			t.Errorf("%d were refused after a flood of %v times the capacity", after.refused, load)
+		}
+	}
+}
+
+func TestAHiccupRefusesNothing(t *testing.T) {
+	m := newModel(1, 3)
+	m.offer(0.3, time.Second)
+	m.freeAt = m.now + 500*time.Millisecond
+	if o := m.offer(0.3, 3*time.Second); o.refused > 0 || o.p99() < Local.slow {
+		t.Errorf("%d were refused, and the p99 was %v", o.refused, o.p99())
+	}
+}
+
+// A throttle that took the slow disk for a queue would stay at its least for good.
+func TestADelayThatIsNoQueueStopsRefusalsInTheEnd(t *testing.T) {
+	m := newModel(1, 3)
+	if m.offer(2, 3*time.Second).refused == 0 {
+		t.Fatal("the flood was let in")
+	}
+	m.delay = 120 * time.Millisecond
+	m.offer(0.3, 15*time.Second)
+	if o := m.offer(0.3, 3*time.Second); o.refused > 0 {
+		t.Errorf("%d of %d are still refused", o.refused, o.offered)
+	}
+}
+
+func TestAPatientRequestJoinsALongerQueue(t *testing.T) {
+	closed := New(Local)
+	closed.close(time.Second, time.Second)
+	for range 2 * Local.least {
+		closed.Begin()
+	}
+	if !closed.Refuses(usualTimeout, 0, time.Second) || closed.Refuses(time.Minute, 0, time.Second) {
+		t.Error("the timeout made no difference")
+	}
+	if closed.Refuses(usualTimeout, 2*Local.least, time.Second) {
+		t.Error("requests that are held back on purpose counted as a queue")
+	}
+}
