@@ -121,6 +121,7 @@ func (f *file) read(buffer []byte, offset int64, size int) (content []byte, err 
 		f.opening.RLock()
 	}
 	defer f.opening.RUnlock()
+	f.folder.reads.Add(1)
 	if !f.bypasses || !direct.Asynchronous() {
 		f.folder.threadedReads.Add(1)
 	}

@@ -31,9 +31,9 @@ type folder struct {
 	mostOpen int
 	blocks   blockCache
 
-	bytes         atomic.Int64 // on the disk
-	memory        atomic.Int64 // of indexes and filters
-	threadedReads atomic.Uint64
+	bytes                atomic.Int64 // on the disk
+	memory               atomic.Int64 // of indexes and filters
+	reads, threadedReads atomic.Uint64
 
 	// removing is held while a file is removed. Whoever holds it may rely on all that are whole.
 	removing sync.Mutex
