@@ -54,18 +54,23 @@ func (s Stored) Cells(from string, visit func(key []byte, part cell.Part) bool) 
 	})
 }
 
-// Keys is like Cells, but visits each key once and reads none of its elements.
+// Keys is like Cells, but visits each key once, and skips the elements of all but the smallest collections unread.
 // The record knows only the key's plain value and the sizes of its collections.
 func (s Stored) Keys(from string, visit func(key []byte, record *Record) bool) {
+	// To pass over so much costs less than to seek in every file of the store.
+	const mostPassedRows, mostPassedBytes = 64, 16 << 10
 	for start := s.Key([]byte(from)); start != nil; {
 		span := disk.Span{Start: start, End: s.Span().End}
 		start = nil
 		s.Scan(span, disk.Ascending, func(rowKey, row []byte) bool {
-			key, _ := splitRowName(rowKey[len(s.Prefix):])
+			key, name := splitRowName(rowKey[len(s.Prefix):])
+			if name != "" {
+				return true
+			}
 			var record Record
 			record.head.load(row)
 			more := visit(key, &record)
-			if more && record.elementCount > 0 {
+			if more && record.elementCount > 0 && (record.rowCount() > mostPassedRows || record.liveBytes+record.hiddenBytes > mostPassedBytes) {
 				start = disk.Prefixed(rowKey).End
 			}
 			return more && start == nil

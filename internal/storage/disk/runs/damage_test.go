@@ -51,7 +51,9 @@ func alone(t testing.TB, described summary, content []byte) *file {
 	d := newFolder(patient.New(files, expendable, slog.New(slog.DiscardHandler), panicAt), testFolder, 1, 0)
 	check(t, files.MkdirAll(d.path, 0o700))
 	writeFile(t, files, d.pathOf(1), content)
-	return d.add(1, described)
+	added := d.add(1, described)
+	added.users.Add(1) // for its table
+	return added
 }
 
 func rowsOf(f *file, asked query) (rows []byte, err error) {

@@ -30,8 +30,10 @@ func (s *Store) scrub() {
 	}
 }
 
-// verify reads all of a file from the disk, and tells passed of each stretch.
+// verify reads all of a file from the disk, and tells passed of each stretch. The caller holds the file.
+// It stops if nobody else does any more, so as not to keep the room.
 func (f *file) verify(passed func(bytes int) error) error {
+	const alone = 1
 	index, _, err := f.readIndex()
 	if err != nil {
 		return err
@@ -40,7 +42,7 @@ func (f *file) verify(passed func(bytes int) error) error {
 	defer blocks.release()
 	blocks.reset(disk.Ascending, true)
 	blocks.cover(f, index, 0, index.blocks)
-	for err == nil && blocks.more() {
+	for err == nil && blocks.more() && f.users.Load() > alone {
 		fresh := len(blocks.offsets) == 0 || blocks.low+1 == blocks.first+len(blocks.offsets)
 		_, err = blocks.next()
 		if err == nil && fresh {

@@ -32,8 +32,8 @@ type Options struct {
 	Loss *Loss
 }
 
-// mostBlockCacheBytes bounds the part of CacheBytes that is for blocks, since few of those are read twice.
-const mostBlockCacheBytes = 256 << 20
+// mostBlockCacheBytes bounds the part of CacheBytes that is for blocks, since the collector must visit each of those.
+const mostBlockCacheBytes = 1 << 30
 
 // Store implements disk.Store. It is safe for concurrent use, and shows a write only once that is durable.
 //
