@@ -263,7 +263,7 @@ func (g *Group) checkpoint() {
 			c.saved = applied.Index
 			g.truncateLog()
 			for _, wants := range waiting {
-				wants(g.State.Freeze(), generation, row.Bytes)
+				wants(disk.Narrow(g.State.Freeze(), g.generation(generation).Span()), generation, row.Bytes)
 			}
 		}
 		g.maybeCheckpoint()

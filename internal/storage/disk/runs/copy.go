@@ -107,7 +107,7 @@ func OpenReadOnly(path string, pebble disk.Store, options Options) (*ReadOnly, e
 		select {}
 	}
 	files := newFolder(patient.New(options.FS, expendable, slog.New(slog.DiscardHandler), fail), path, openFiles, cacheBytes)
-	only := &version{layout: options.Layout, fail: fail, rest: pebble.Freeze()}
+	only := &version{layout: options.Layout, fail: fail, rest: share(pebble.Freeze())}
 	if err := only.load(pebble, files); err != nil {
 		return nil, fmt.Errorf("opening %s: %w", files.path, err)
 	}

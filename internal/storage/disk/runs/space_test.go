@@ -81,6 +81,24 @@ func TestADeletedTableIsFreedOnceItsViewsAreClosed(t *testing.T) {
 	}
 }
 
+func TestANarrowViewKeepsOnlyItsOwnTable(t *testing.T) {
+	s := openRoomy(t, vfs.NewMem())
+	for _, prefix := range []string{"a", "t0", "t1"} {
+		writeAndWait(s, filled(prefix, 100, 100))
+	}
+	span := disk.Span{Start: []byte("a"), End: []byte("t1")}
+	view, before := disk.Narrow(s.Freeze(), span), listing(s, span, disk.Ascending, 1000)
+	batch := new(disk.Batch)
+	batch.DeleteSpan(everything)
+	writeAndWait(s, batch)
+	check(t, s.removeUnused())
+	if listing(view, span, disk.Ascending, 1000) != before || len(s.folder.all()) != 1 {
+		t.Errorf("the view has the wrong rows, or keeps too much: %d files", len(s.folder.all()))
+	}
+	view.Close()
+	expectNoLeak(t, s)
+}
+
 func TestACopyThatComesInOrderIsNotMerged(t *testing.T) {
 	s := openRoomy(t, vfs.NewMem())
 	value := make([]byte, 50_000)

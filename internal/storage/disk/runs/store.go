@@ -99,7 +99,7 @@ func open(path string, pebble *pebblestore.Store, options Options, tuned tuning)
 	if err := s.recover(); err != nil {
 		return nil, fmt.Errorf("opening %s: %w", s.folder.path, err)
 	}
-	s.tip.rest = pebble.Freeze()
+	s.tip.rest = share(pebble.Freeze())
 	s.current.Store(s.tip)
 	pebble.ServeBeneath(s.land)
 	if options.Loss != nil {

@@ -26,7 +26,7 @@ type version struct {
 	// what Pebble has of a table counts as a run below all the others.
 	swept []byte
 	// rest is Pebble at the same moment. It is nil until the version is durable.
-	rest  disk.View
+	rest  *sharedView
 	users atomic.Int32
 }
 
@@ -38,7 +38,7 @@ func (v *version) release() {
 		each.release()
 	}
 	if v.rest != nil {
-		v.rest.Close()
+		v.rest.release()
 	}
 }
 
@@ -206,16 +206,4 @@ func (s *tableScan) visitUnconverted(key, value []byte) (more bool) {
 		}
 	}
 	return s.visit(key, value)
-}
-
-// view implements disk.View.
-type view struct {
-	*version
-	closed atomic.Bool
-}
-
-func (v *view) Close() {
-	if !v.closed.Swap(true) {
-		v.release()
-	}
 }

@@ -206,7 +206,7 @@ func (s *Store) land(count int) {
 	s.mutex.Unlock()
 
 	latest := landed[count-1].version
-	latest.rest = s.pebble.Freeze()
+	latest.rest = share(s.pebble.Freeze())
 	s.current.Swap(latest).release()
 	var callbacks []func()
 	for _, each := range landed {
