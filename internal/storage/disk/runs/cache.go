@@ -9,7 +9,7 @@ import (
 const mostCachedBlockBytes = 8 << 10
 
 // blockCache keeps the content of blocks that were lately read. The core has its own cache of keys, so this one is for
-// what comes back to the same block: the elements after a head, a wide collection, or a scan that goes in short steps.
+// what comes back to the same block: a wide collection, or a scan that goes in short steps.
 //
 // Each block has one slot that it may be in. Content is copied both ways, so a miss makes no garbage.
 type blockCache []cachedBlock

@@ -14,9 +14,20 @@ type query struct {
 	order disk.Order
 	// family is nil unless all the names are of one.
 	family *familyHash
-	// bulk means that all will be read, and once only.
-	bulk bool
+	access access
 }
+
+// access is how a reader will use the blocks.
+type access int
+
+const (
+	// browsing may stop anywhere, and come back.
+	browsing access = iota
+	// fetching is for the core's own cache, so its blocks are not worth keeping too.
+	fetching
+	// sweeping reads all, once.
+	sweeping
+)
 
 // cursor walks the rows of one run, deletions included. A row is valid until the next is asked for.
 type cursor struct {
@@ -42,7 +53,7 @@ var cursors = sync.Pool{New: func() any { return new(cursor) }}
 func newCursor(pieces []piece, asked query) *cursor {
 	c := cursors.Get().(*cursor)
 	c.pieces, c.query = pieces, asked
-	c.window.reset(asked.order, asked.bulk)
+	c.window.reset(asked.order, asked.access)
 	return c
 }
 
@@ -162,16 +173,21 @@ func (m *merged) start(runs []run, asked query) {
 	if asked.order == disk.Descending {
 		m.direction = -1
 	}
-	for position, each := range runs {
-		pieces := each.overlapping(asked.names)
-		if m.err != nil || len(pieces) == 0 || (len(pieces) == 1 && !pieces[0].file.mayHold(asked.family)) {
-			continue
-		}
-		added := newCursor(pieces, asked)
-		added.age = -position
-		m.open = slices.Insert(m.open, 0, added)
-		m.advance(0)
+	for position := range runs {
+		m.include(runs, position, asked)
 	}
+}
+
+// include adds one of some runs to the walk. If a row has been given, the run must have none before that.
+func (m *merged) include(runs []run, position int, asked query) {
+	pieces := runs[position].overlapping(asked.names)
+	if m.err != nil || len(pieces) == 0 || (len(pieces) == 1 && !pieces[0].file.mayHold(asked.family)) {
+		return
+	}
+	added := newCursor(pieces, asked)
+	added.age = -position
+	m.open = slices.Insert(m.open, 0, added)
+	m.advance(0)
 }
 
 // advance moves a cursor on, and then down the list to its place.

@@ -129,7 +129,10 @@ func TestABadBlockNamesItsTableAndIsNeverReturned(t *testing.T) {
 	content[10]++
 	writeFile(t, files, path, content)
 	for name, read := range map[string]func(*Store){
-		"get":   func(s *Store) { s.Get(numbered("t1", 0)) },
+		"get": func(s *Store) { s.Get(numbered("t1", 0)) },
+		"fetch": func(s *Store) {
+			s.ScanFamily(disk.Prefixed(numbered("t1", 0)), func(_, _ []byte) bool { return true })
+		},
 		"scan":  func(s *Store) { contentOf(s) },
 		"scrub": func(s *Store) { s.survive(s.eachFile(func(f *file) error { return f.verify(ignorePassed) })) },
 	} {
@@ -213,7 +216,7 @@ func FuzzFile(f *testing.F) {
 				t.Fatal(err)
 			}
 		}
-		for _, asked := range []query{{}, {order: disk.Descending}, {names: only(name), family: &family}, {names: names{from: name}, bulk: true}} {
+		for _, asked := range []query{{}, {order: disk.Descending}, {names: only(name), family: &family}, {names: names{from: name}, access: sweeping}} {
 			expectDamageAtWorst(rowsOf(fuzzed, asked))
 		}
 		expectDamageAtWorst(fuzzed.sample(0.5))

@@ -48,7 +48,7 @@ func (s *Store) writePiece(next step) (commit func(), err error) {
 	// A step that finds mostly garbage ends all the same, and frees it.
 	const mostPassedPerPiece = 4
 	var rows merged
-	rows.start(next.inputs(), query{bulk: true})
+	rows.start(next.inputs(), query{access: sweeping})
 	defer rows.close()
 	var out *writer
 	var paid int64

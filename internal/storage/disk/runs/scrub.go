@@ -40,7 +40,7 @@ func (f *file) verify(passed func(bytes int) error) error {
 	}
 	var blocks window
 	defer blocks.release()
-	blocks.reset(disk.Ascending, true)
+	blocks.reset(disk.Ascending, sweeping)
 	blocks.cover(f, index, 0, index.blocks)
 	for err == nil && blocks.more() && f.users.Load() > alone {
 		fresh := len(blocks.offsets) == 0 || blocks.low+1 == blocks.first+len(blocks.offsets)

@@ -196,6 +196,11 @@ func (s *Store) Scan(span disk.Span, order disk.Order, visit func(key, value []b
 func (s *Store) ScanFamily(span disk.Span, visit func(key, value []byte) bool) {
 	current := s.hold()
 	defer current.release()
+	position, found := findTable(current.tables, span.Start[:s.layout.Table(span.Start)])
+	if found && current.converted(current.tables[position]) {
+		current.scanFamily(current.tables[position], span, visit)
+		return
+	}
 	first, found := s.get(current, span.Start)
 	if found && visit(span.Start, first) {
 		current.Scan(disk.Span{Start: only(span.Start).to, End: span.End}, disk.Ascending, visit)

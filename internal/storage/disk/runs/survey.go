@@ -95,7 +95,7 @@ func (f *file) sample(fraction float64) (drawn row, err error) {
 	var blocks window
 	defer blocks.release()
 	number := index.blockAt(int64(fraction*float64(f.rowBytes)), &blocks.walker)
-	blocks.reset(disk.Ascending, true)
+	blocks.reset(disk.Ascending, sweeping)
 	blocks.cover(f, index, number, number+1)
 	content, err := blocks.next()
 	if err != nil {

@@ -141,8 +141,7 @@ func (v *version) scanTable(t *table, span disk.Span, order disk.Order, visit fu
 	if !overlaps {
 		return true
 	}
-	s := &tableScan{version: v, table: t, visit: visit}
-	s.key = append(s.keyRoom[:0], t.Start...)
+	s := v.newScan(t, visit)
 	asked := query{names: wanted, order: order}
 	if size := v.layout.Family(wanted.to); size < len(wanted.to) && bytes.HasPrefix(wanted.from, wanted.to[:size]) {
 		s.family = hashOf(wanted.to[:size])
@@ -154,12 +153,32 @@ func (v *version) scanTable(t *table, span disk.Span, order disk.Order, visit fu
 	if !v.converted(t) && !v.scanRest(overlap(span, t.Span), order, s.visitUnconverted) {
 		return false
 	}
-	for s.rows.given {
-		if !s.offer() {
-			return false
-		}
+	return s.offerAll()
+}
+
+// scanFamily opens the runs from the newest, until one has the family's first row. Most keys are only that.
+func (v *version) scanFamily(t *table, span disk.Span, visit func(key, value []byte) bool) {
+	s := v.newScan(t, visit)
+	wanted, overlaps := t.namesIn(span)
+	s.family = hashOf(wanted.from)
+	asked := query{names: wanted, family: &s.family, access: fetching}
+	s.rows.start(nil, asked)
+	defer s.rows.close()
+	unopened, found := len(t.runs), false
+	for overlaps && unopened > 0 && !found {
+		unopened--
+		s.rows.include(t.runs, unopened, asked)
+		found = len(s.rows.open) > 0 && bytes.Equal(s.rows.open[0].name, wanted.from)
 	}
-	return true
+	s.advance()
+	if !found || s.rows.deleted || !visit(span.Start, s.rows.value) {
+		return
+	}
+	for position := range unopened {
+		s.rows.include(t.runs, position, asked)
+	}
+	s.advance()
+	s.offerAll()
 }
 
 func overlap(a, b disk.Span) disk.Span {
@@ -176,6 +195,21 @@ type tableScan struct {
 	family  familyHash
 	key     []byte
 	keyRoom [96]byte
+}
+
+func (v *version) newScan(t *table, visit func(key, value []byte) bool) *tableScan {
+	s := &tableScan{version: v, table: t, visit: visit}
+	s.key = append(s.keyRoom[:0], t.Start...)
+	return s
+}
+
+func (s *tableScan) offerAll() (more bool) {
+	for s.rows.given {
+		if !s.offer() {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *tableScan) advance() {

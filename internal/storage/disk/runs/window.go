@@ -38,13 +38,16 @@ type window struct {
 	walker  rowReader // for the index
 }
 
-// reset is for a new reader, which may then go through several files. A bulk one will read them whole.
-func (w *window) reset(order disk.Order, bulk bool) {
+// reset is for a new reader, which may then go through several files.
+func (w *window) reset(order disk.Order, use access) {
 	w.order = order
 	w.low, w.high = 0, 0
-	w.ahead, w.cacheable = 1, mostCachedBlocks
-	if bulk {
-		w.ahead, w.cacheable = mostWindowBlocks, 0
+	w.ahead, w.cacheable = 1, 0
+	switch use {
+	case browsing:
+		w.cacheable = mostCachedBlocks
+	case sweeping:
+		w.ahead = mostWindowBlocks
 	}
 }
 
