@@ -114,3 +114,40 @@ func TestARegionOnLocalDisksServesAfterAPowerCutInACutButNotOnCopies(t *testing.
 	cluster.fault("heal")
 	await(t, cluster.node("us-1").Addr, "CAUSAL - GET note", "later")
 }
+
+func TestARegionOnSnapshotsWaitsUntilItsOwnDisksReturnOneAtATime(t *testing.T) {
+	t.Parallel()
+	cluster := startDev(t, t.TempDir(), 3)
+	region := []string{"ap-1", "ap-2", "ap-3"}
+	ap, us := cluster.node("ap-1").Addr, cluster.node("us-1").Addr
+	reboot := func(names []string, stop string, change func(data string)) {
+		for _, name := range names {
+			cluster.fault(stop + " " + name)
+		}
+		for _, name := range names {
+			change(cluster.node(name).Data)
+			cluster.fault("start " + name)
+		}
+	}
+	exchange := func(data string) {
+		must(t, os.Rename(data, data+".out"))
+		must(t, os.Rename(data+".other", data))
+		must(t, os.Rename(data+".out", data+".other"))
+	}
+	reboot(region, "kill", func(data string) { must(t, os.CopyFS(data+".other", os.DirFS(data))) })
+	await(t, ap, "CAUSAL - SET sent yes", "OK")
+	await(t, us, "CAUSAL - GET sent", "yes")
+	cluster.fault("cut ap")
+	await(t, ap, "CAUSAL - SET note unsent", "OK")
+	reboot(region, "crash", exchange)
+	cluster.fault("heal")
+	adviceForLostDisks(t, "--dir", cluster.dir)
+
+	reboot(region[2:], "crash", func(string) {})
+	for _, name := range region[:2] {
+		adviceForLostDisks(t, "--dir", cluster.dir)
+		reboot([]string{name}, "crash", exchange)
+	}
+	await(t, us, "CAUSAL - GET note", "unsent")
+	cluster.awaitHealthy()
+}
