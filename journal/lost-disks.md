@@ -137,6 +137,9 @@ Its answer and a probe's each have a new last field, which release 18d0064d does
 **Siblings.** A log posts for its machine only what it has found itself, so a suspicion cannot spread or keep itself alive. Empty disks are not passed on, since each shard sees those for itself.
 One suspect makes a shard name all its unproven disks, and each then marks itself. Without the mark, putting back the one suspect disk let the shard go on with two snapshots.
 A first version marked any disk that was present during the wait. A real disk that came back early then counted as a snapshot, so the mark now goes only to the processes that were named together.
+A second marked only in shards that waited for a sibling's sake. On real processes, the first real disk's checkpoint exposed the others in every shard, so the shard with the first evidence
+named its members only then, the real disk among them. An independent test then lost writes by the same gap, with two snapshots and an empty disk: the evidence left with the first snapshot.
+Every wait now marks.
 
 ## What no rule can see
 

@@ -214,8 +214,8 @@ func (c *diskCheck) judge(poll recovery.Poll) finding {
 	return nothingFound
 }
 
-// keepName notes on the disk that the log waits because of a suspect. The evidence leaves with that one disk, and the other members
-// may be on snapshots too. A disk that comes after they were named is not marked, since it may well be the one that they await.
+// keepName notes on the disk that the log has waited for an earlier one. The evidence may leave with a single disk, while the other
+// members are on snapshots too. A disk that comes after they were named is not marked, since it may well be one that they await.
 func (c *diskCheck) keepName(poll recovery.Poll) {
 	g := c.group
 	if g.ownDisk() != recovery.Unproven || g.damage.lostLog == logNamed {
@@ -224,9 +224,11 @@ func (c *diskCheck) keepName(poll recovery.Poll) {
 	var named []uint64
 	if first := slices.IndexFunc(poll.Members, func(m *recovery.Member) bool { return m.Present && m.Check.Named }); first >= 0 {
 		named = poll.Members[first].Check.NamedWith
-	} else {
-		for _, m := range recovery.Decide(poll).Suspected {
-			named = append(named, m.ID)
+	} else if decision := recovery.Decide(poll); decision.LostDisks {
+		for _, m := range poll.Members {
+			if slices.Contains(decision.Absent, m.Machine) {
+				named = append(named, m.ID)
+			}
 		}
 	}
 	if slices.Contains(named, g.member.id) {

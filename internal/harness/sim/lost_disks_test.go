@@ -648,3 +648,44 @@ func TestAShardWaitsThoughAllNineOfItsDisksAreEmpty(t *testing.T) {
 		})
 	}
 }
+
+// The first real disk to return has a checkpoint that exposes the others in every shard. The shard that showed them first
+// then has a suspect sibling for the first time, and must not take that disk for a snapshot.
+func TestARealDiskIsNotNamedInTheShardThatShowedTheSnapshots(t *testing.T) {
+	stageWith(t, 1, sized(3, 2), func(s scene) {
+		s.keepsLostDisks = true
+		s.Sleep(2 * time.Second)
+		snapshots := backUp(s.in(us))
+		s.visit(us).gets(causal, "SET "+s.keyIn(1, "sent")+" v", "OK")
+		s.Sleep(2 * time.Second)
+		heal := s.isolate(s.in(us)...)
+		s.visit(us).gets(causal, "SET "+s.keyIn(0, "unsent")+" v", "OK")
+		s.Sleep(16 * time.Second) // for a checkpoint
+		own := backUp(s.in(us))
+		s.swapDisks(s.in(us), snapshots)
+		heal()
+		for _, machine := range s.in(us)[:2] {
+			s.Sleep(5 * time.Second)
+			s.firstShardWaits()
+			s.swapDisks([]*world.Machine{machine}, own)
+		}
+		s.firstShardRecovers()
+	})
+}
+
+// The first disk to return was down for the unsent write. A snapshot beside it and an empty disk would pass for a laggard.
+func TestASnapshotStaysNamedWhenTheOtherThatLackedAWriteIsGone(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		laggard, pair := s.in(us)[0], s.in(us)[1:]
+		snapshots, own := s.snapshotsThatOneShardShows(laggard)
+		s.swapDisks(s.in(us)[:2], snapshots)
+		s.swapDisks(pair[1:], emptyDisks)
+		s.Sleep(5 * time.Second)
+		s.swapDisks([]*world.Machine{laggard}, own)
+		s.Sleep(10 * time.Second)
+		s.firstShardWaits()
+		s.awaitsDisksOf(pair...)
+		s.swapDisks(pair[:1], own)
+		s.firstShardRecovers()
+	})
+}

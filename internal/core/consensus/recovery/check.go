@@ -21,7 +21,7 @@ type Check struct {
 	Asking, Lacks bool
 	// AwaitsSiblings means that another log on its disk may yet show that to have gone back, and Suspect that one has.
 	AwaitsSiblings, Suspect bool
-	// Named means that the log has waited for earlier disks because of a Suspect, while the member was on its present one.
+	// Named means that the log has waited for the member's earlier disk, while the member was on its present one.
 	// NamedWith has the IDs that all such members then had, if this process saw that.
 	Named     bool
 	NamedWith []uint64

@@ -95,8 +95,8 @@ type Decision struct {
 	Replaced []topology.NodeID
 	// LostDisks means that those in Absent are running, and that it is their earlier disks which are waited for.
 	LostDisks bool
-	// Suspected has those members, if the reason is that another log has exposed one of them.
-	Suspected []*Member
+	// besideSuspect means that the reason is another log, which has exposed one of them.
+	besideSuspect bool
 	// Unrelated lists, for AwaitEmptying, the machines whose logs would give way to that of Proposer.
 	Unrelated []topology.NodeID
 
@@ -123,7 +123,7 @@ func Explain(poll Poll) Decision {
 		striking := poll.withoutOutdatedStrikes().with(func(m *Member) { m.Struck = !m.Present })
 		striking.allTold = true
 		// While some disk is known to have gone back, a word for all of them would be false.
-		decision.Trustable = Decide(trusting).Action == Bootstrap && len(decision.Suspected) == 0
+		decision.Trustable = Decide(trusting).Action == Bootstrap && !decision.besideSuspect
 		decision.MayBeRunning = Decide(striking).MayBeRunning
 		decision.TooFew = count(poll.Members, func(m *Member) bool { return (m.Present || m.Damaged) && canWrite(m) }) <= poll.Slots/2
 	}

@@ -27,7 +27,7 @@ func (p Poll) waitForDisks(d Decision) (wait Decision, waits bool) {
 	}
 	// Machines seldom go back alone, and this log may have no write that would show it of the rest.
 	if slices.ContainsFunc(doubted, isSuspect) {
-		return Decision{Action: AwaitMachines, Absent: machinesOf(doubted), LostDisks: true, Suspected: doubted}, true
+		return Decision{Action: AwaitMachines, Absent: machinesOf(doubted), LostDisks: true, besideSuspect: true}, true
 	}
 	lost := slices.DeleteFunc(slices.Clone(doubted), func(m *Member) bool { return !p.hasLostDisk(m, d) && !m.Check.Named })
 	switch {
