@@ -18,7 +18,7 @@ type mover struct {
 func (m *mover) does(address, request, want string, tokens int) {
 	m.t.Helper()
 	level, rest, _ := strings.Cut(request, " ")
-	reply, err := admin.Call(m.t.Context(), address, append([]string{level, m.token}, strings.Fields(rest)...)...)
+	reply, err := admin.CallWithin(m.t.Context(), patience, address, append([]string{level, m.token}, strings.Fields(rest)...)...)
 	if err != nil {
 		m.t.Fatalf("%s: %v", request, err)
 	}
@@ -38,9 +38,10 @@ func TestAUserFromALostRegionGoesOnWithPartOfHerToken(t *testing.T) {
 	cluster.fault("cut ap")
 	ann.does(ap, "CAUSAL TIMEOUT 30000 HSET cart lamp 1", "1", 1)
 
-	// A plain wait would end in another error.
+	// A plain wait ends in another error. The last request may wait for a minute, but its caller only for seconds.
 	const stranded = "BEHIND the token names writes that are stranded"
 	for _, address := range []string{us, alsoUS, eu} {
+		await(t, address, "CAUSAL "+ann.token+" TIMEOUT 1000 GET listing", stranded)
 		expect(t, address, "CAUSAL "+ann.token+" TIMEOUT 60000 GET listing", stranded)
 	}
 	ann.does(us, "CAUSAL TIMEOUT 30000 PARTIAL HSET cart cup 1", "1", 2)
@@ -54,7 +55,7 @@ func TestAUserFromALostRegionGoesOnWithPartOfHerToken(t *testing.T) {
 	expect(t, eu, "CAUSAL "+aside+" HGET cart cup", stranded)
 	expect(t, eu, "CAUSAL "+ann.token+" HGET cart cup", stranded)
 
-	refusal := ask(t, eu, "CAUSAL "+ann.token+" TIMEOUT 30000 PARTIAL GET cart")
+	refusal := ask(t, eu, "CAUSAL "+ann.token+" PARTIAL GET cart")
 	if _, tokens, _ := strings.Cut(refusal, "; token="); !strings.Contains(tokens, ",") {
 		t.Errorf("an error that tells of a key lost what was set aside: %s", refusal)
 	}
