@@ -154,3 +154,32 @@ Such a key now stays unmarked, and shows the vector each time (`TestFoldingAKeyA
 
 Beyond its 60 seeds, the comparison with a replay fails at 198 and 230 on a key's vector, with equal values and equal replicas.
 We think that a removal there repeats a tombstone which only one side still has. That is not confirmed.
+
+## A pace for the shoppers' sake
+
+**Problem.** A ten-minute cut at 400,000 a second healed in 22 s with the load on, but the causal p99 was 70 to 460 ms throughout. The pace gave way only once one
+write in eight took 80 ms on a node with a crowd, so it aimed at just that. And with one leader for all of a region's shards, only three of its six streams could be merged during the cut.
+
+Three things changed together. A write now counts as slow from 25 ms, on any busy node. There a fold's steps are always 25 ms apart. And a lane may hold seven merges.
+
+A trial takes 80 s, with about two minutes' writes:
+
+    scripts/benchmarks catch-up --peak 400000 --calm-seconds 2 --prepare-seconds 2 --cut-seconds 28 --cut-speed 4 --after-seconds 20 --flags=--skip-books
+
+It ran three times each way on 32 EPYC cores. **The host took much of the processors in all runs but the last, so no pair is fair.** The first pair did not end in time.
+
+| code | the CPUs waited for the host | first worked in `us`; in `ap` | worst second's causal p99 | failed, of weaker requests that stayed | streams merged early |
+| --- | ---: | --- | ---: | ---: | ---: |
+| before | 1,119 s | 21.0 s; 22.1 s | 2,933 ms | 934,000 | 9 |
+| after | 799 s | 12.1 s; 20.8 s | 934 ms | 0 | 18 |
+| before | 336 s | 18.8 s; 20.4 s | 375 ms | 0 | 9 |
+| after | 16 s | 6.7 s; 14.2 s | 387 ms | 0 | 18 |
+
+The load stopped after 20 s. In the quiet run the p99 was 131 to 387 ms for seven seconds, while spans and strong logs arrived. After that it was 33 to 93, but for two seconds of about 200.
+The first seconds also have the tail of the rush that made the backlog, in which the cluster was overloaded.
+
+**The aim of 50 ms is missed, and the pace is no longer what decides it.** The log's commits took 1 to 2 ms, so the disk was not the limit. A region's busiest lane was 85 to 110% busy, and it is
+84% with no heal at all. Catching up has a least speed, and the folds on demand and the snapshots of strong logs follow no pace, so all of that has to fit in the rest. Folding in the background
+before the leap was not built. It would help only if it ran outside the lane.
+
+**Strong requests in the returning region still fail until the others have its backlog,** 13,500 of them in the quiet run. They depend on writes that only that region has, so no pace can serve them sooner.

@@ -233,7 +233,7 @@ func (n *Node) begin(request *command.Request, counted *throttle.Throttle, done 
 			}
 		}
 		if local && response.Error == nil && !c.PutOff {
-			n.Pace.Note(n.Clock.Since(began), n.working() > crowd, n.Clock.Elapsed())
+			n.Pace.Note(n.Clock.Since(began), n.Busy || n.working() > crowd, n.Clock.Elapsed())
 		}
 		done(response)
 	}

@@ -3,9 +3,9 @@ package stream
 import "time"
 
 const (
-	// A write is slow after slowInCrowd on a node that would soon refuse requests for it, and otherwise after slowAlone.
+	// A write is slow after slowInCrowd on a node that has many clients to hold up, and otherwise after slowAlone.
 	// Neither counts unless it is also twice as long as the node's writes took before the drain.
-	slowInCrowd, slowAlone = 80 * time.Millisecond, 400 * time.Millisecond
+	slowInCrowd, slowAlone = 25 * time.Millisecond, 400 * time.Millisecond
 	// The pause grows after an interval in which more than one write in slowShare was slow.
 	paceInterval, slowShare = 100 * time.Millisecond, 8
 	// The pauses are between two chunks of one stream. A drain begins gently, since what it takes in must also be revealed.
@@ -14,6 +14,8 @@ const (
 	mostPause = longestPause * storedPerPause / (256 << 10)
 	// However slow the writes, a stream goes in this many times as fast as it was written, so a drain ends.
 	leastSpeed = 3
+	// Nobody waits for a fold, so on a busy node its steps are at least this far apart, and not only once writes have been slow.
+	leastFoldPause = 25 * time.Millisecond
 	// A batch belongs to a backlog if it is this old. A drain is over, and so are writes, after as long without any.
 	paceMemory = time.Second
 )
@@ -30,14 +32,17 @@ type Pace struct {
 	answered, slow int           // in this interval
 	adjustedAt     time.Duration
 
-	drainingUntil, writingUntil, readingUntil time.Duration
+	drainingUntil, writingUntil, readingUntil, crowdedUntil time.Duration
 }
 
 // NoteRead says that a read has needed the core, as the first of each key does during a fold.
 func (p *Pace) NoteRead(now time.Duration) { p.readingUntil = now + paceMemory }
 
-// Note takes the time that a causal or eventual write needed, and whether the node has a crowd of requests.
+// Note takes the time that a causal or eventual write needed, and whether the node is busy or has a crowd of requests.
 func (p *Pace) Note(took time.Duration, crowded bool, now time.Duration) {
+	if crowded {
+		p.crowdedUntil = now + paceMemory
+	}
 	if p.writingUntil = now + paceMemory; now >= p.drainingUntil {
 		const smoothing = 256
 		p.usual += (min(took, slowAlone) - p.usual) / smoothing
@@ -95,7 +100,11 @@ func (p *Pace) foldStep(chunkBytes int, now time.Duration) (size int, pause time
 	if now >= max(p.writingUntil, p.readingUntil) {
 		size = 2 * chunkBytes
 	}
-	return size, p.share(size, foldedPerPause, now)
+	pause = p.share(size, foldedPerPause, now)
+	if now < p.crowdedUntil {
+		pause = max(pause, leastFoldPause)
+	}
+	return size, pause
 }
 
 // ReplayDivisor returns by how much to divide what strong logs that are far behind may apply in one turn.

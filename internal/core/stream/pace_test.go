@@ -126,3 +126,21 @@ func TestAFoldTakesSmallStepsBesideClientsWhoOnlyRead(t *testing.T) {
 		t.Errorf("a step has %d bytes, against %d with no clients, and the next waits for %v", size, alone, pause)
 	}
 }
+
+func TestABusyNodeGivesWayLongBeforeItWouldRefuse(t *testing.T) {
+	p := calm(3 * time.Millisecond)
+	p.run(3*time.Second, true, true, always(40*time.Millisecond))
+	if pause := p.after(time.Minute, p.now); pause != longestPause {
+		t.Errorf("beside a crowd of writes that take 40 ms, the pause is %v", pause)
+	}
+}
+
+func TestAFoldNeverRunsFlatOutOnABusyNode(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		p := calm(3 * time.Millisecond)
+		p.run(10*time.Second, true, busy, always(3*time.Millisecond))
+		if _, pause := p.foldStep(256<<10, p.now); (pause >= leastFoldPause) != busy {
+			t.Errorf("with quick writes, and busy %v, a fold pauses for %v", busy, pause)
+		}
+	}
+}

@@ -22,7 +22,8 @@ const (
 	// blockBytes is how much a receiver reads to fold one key.
 	blockBytes = 4 << 10
 	// maxMerges bounds the spans that the exchanges of one loop hold in memory, being merged or sent.
-	maxMerges = 4
+	// One node may lead all six of its shards, and each that could not merge early would put off the leap.
+	maxMerges = 7
 	// A merge is dear once it has ended or is this old. A leader that has had a hiccup gets its logs back sooner.
 	dearAfter = 4 * time.Second
 	// deposedPatience is how long a replica that no longer leads keeps a dear merge, in case it does so again.
