@@ -88,6 +88,8 @@ type Host struct {
 	OnApply func(log peers.Address, before raftlog.Point, entry *raftpb.Entry)
 	// LogLost means that the groups which are opened now had their logs in a store that has been set aside.
 	LogLost bool
+	// AtLeisure, unless nil, reports whether the lane has so little to do that a frame which waited would gather nothing more.
+	AtLeisure func() bool
 	// Braids is as in node.Limits.
 	Braids bool
 	// Retiring means that the process is about to stop, and waits to lead nothing.

@@ -60,6 +60,7 @@ func (g *Group) startReadRound() {
 	r.rounds, r.next = append(r.rounds, started), nil
 	for _, other := range g.nearest(g.config.Seats / 2) {
 		g.send(other, endRequestMessage, endRequest{started.number}.encode)
+		g.hurryRead(other)
 		started.widenAt = max(started.widenAt, now+g.Peers.RoundTrip(other)+g.config.Heartbeat/4)
 	}
 }
@@ -84,6 +85,14 @@ func (g *Group) nearest(count int) []topology.NodeID {
 func (g *Group) onEndRequest(from topology.NodeID, request endRequest) {
 	if m := g.member; m.raft != nil {
 		g.send(from, endMessage, logEnd{request.round, m.id, g.log.Last()}.encode)
+		g.hurryRead(from)
+	}
+}
+
+// hurryRead spares a client that sends one read after another the spacing of frames, which is longer than the read takes.
+func (g *Group) hurryRead(other topology.NodeID) {
+	if g.config.Address.Channel == peers.RegionalLog && g.AtLeisure != nil && g.AtLeisure() {
+		g.Peers.Hurry(other)
 	}
 }
 

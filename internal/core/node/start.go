@@ -132,6 +132,7 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		SpreadLeaders: limits.SpreadLeaders,
 		CheckWrite:    config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}
+	n.AtLeisure = func() bool { return !n.Busy && n.inProgress <= 1 }
 	n.setUpBraids()
 	n.Crowded = func() bool { return n.load() > n.limits.Requests/2 }
 	n.Foreseen = n.Cache.Foreseen

@@ -150,6 +150,13 @@ func (p *Peers) Send(to topology.NodeID, address Address, encode func(*wire.Writ
 	}
 }
 
+// Hurry has what is queued for a peer leave at the next flush, however soon that is after the last frame.
+func (p *Peers) Hurry(to topology.NodeID) {
+	if int(to) < len(p.conversations) {
+		p.conversations[to].dueAt = 0
+	}
+}
+
 // open makes sure that a frame goes to a peer at the next flush.
 func (p *Peers) open(to topology.NodeID) *conversation {
 	other := &p.conversations[to]
