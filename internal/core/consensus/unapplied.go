@@ -6,9 +6,9 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// Foresee visits, in order, every command that will be applied ahead of one that is submitted and proposed now.
-// It reports false if visit does, if this member could not propose at once, or if much is waiting.
-func (g *Group) Foresee(visit func(command []byte) bool) (whole bool) {
+// Foresee shows an outlook, in order, every command that will be applied ahead of one that is submitted and proposed now.
+// It reports false if this member could not propose at once, or if much is waiting.
+func (g *Group) Foresee(outlook Outlook) (whole bool) {
 	const mostEntries = 16
 	l, first, last := &g.member.leading, g.applied.Index+1, g.log.Last().Index
 	if !g.Leads() || !g.mayPropose() || len(g.changes) > 0 || last >= first+mostEntries {
@@ -18,7 +18,7 @@ func (g *Group) Foresee(visit func(command []byte) bool) (whole bool) {
 		return false
 	}
 	whole = true
-	each := func(_, command []byte) { whole = whole && !g.needsPieces(command) && visit(command) }
+	each := func(_, command []byte) { whole = whole && !g.needsPieces(command) && outlook.Apply(command) == nil }
 	for index := first; index <= last; index++ {
 		entries, err := g.log.Entries(index, index+1, 0)
 		if err != nil || entries[0].GetType() != raftpb.EntryNormal {

@@ -146,19 +146,22 @@ func (b *Braider) setLooms(held []*Replica, calls []*Call) {
 	// The round's entries take their clocks from the lane's, which each brings up to its own log's and moves on by one.
 	const entriesPerLog = 8
 	var entryClock hlc.Timestamp
-	for _, r := range held {
-		applied, _ := r.regional.Forecast()
-		entryClock = max(entryClock, applied.Clock, r.Clock.Now(), r.Frontier.Frontier().Latest())
+	outlooks := make([]*regional.Outlook, len(held))
+	for index, r := range held {
+		outlooks[index] = r.regional.Outlook()
+		applied, _ := outlooks[index].Past()
+		entryClock = max(entryClock, applied.Latest(), r.Clock.Now(), r.Frontier.Frontier().Latest())
 	}
 	entryClock += hlc.Timestamp(entriesPerLog * len(held))
 
 	var latest hlc.Timestamp
 	b.abroad = hlc.Vector{}
-	for _, r := range held {
-		if forecast, ready := r.forecast(entryClock); ready {
+	for index, r := range held {
+		outlooks[index].Reach(entryClock)
+		if ahead, ready := r.foresee(outlooks[index]); ready {
 			b.looms = append(b.looms, &loom{replica: r, term: r.regionalLog.Term()})
-			b.abroad = b.abroad.Join(forecast.Abroad).Join(r.Frontier.Frontier())
-			latest = max(latest, forecast.Clock)
+			b.abroad = b.abroad.Join(ahead.Without(b.Region)).Join(r.Frontier.Frontier())
+			latest = max(latest, ahead.Latest())
 		}
 	}
 	for _, c := range calls {
@@ -170,17 +173,13 @@ func (b *Braider) setLooms(held []*Replica, calls []*Call) {
 	}
 }
 
-// forecast reports false unless the shard is sure to take a small write at once, as far as its leader can tell.
-func (r *Replica) forecast(entryClock hlc.Timestamp) (forecast regional.Forecast, ready bool) {
-	if !r.Serving() || r.regionalLog.Alone() || r.stepping || !r.Clock.Reading().Sure {
-		return forecast, false
+// foresee returns a past that includes all that is ahead in the log. It reports false unless the shard
+// is sure to take a small write at once, as far as its leader can tell.
+func (r *Replica) foresee(outlook *regional.Outlook) (ahead hlc.Vector, ready bool) {
+	if !r.Serving() || r.regionalLog.Alone() || r.stepping || !r.Clock.Reading().Sure || !r.regionalLog.Foresee(outlook) {
+		return ahead, false
 	}
-	if forecast, ready = r.regional.Forecast(); !ready {
-		return forecast, false
-	}
-	forecast.Clock = entryClock
-	ready = r.regionalLog.Foresee(func(ahead []byte) bool { return r.regional.Foresee(&forecast, ahead) })
-	return forecast, ready
+	return outlook.Past()
 }
 
 // plan makes a braid of as many of a call's writes as have nothing to wait for. It reports false if the first has.
@@ -237,7 +236,7 @@ func (l *loom) admits(c *Call, link *command.Request, stamp hlc.Timestamp) bool 
 		r.regional.Table().FetchForWrite(r.State, c.User, link.Key, func() {})
 		return false
 	}
-	held, horizon := r.regional.Table().Known(link.Key), max(stamp, l.clock).Add(regional.ForecastSpan)
+	held, horizon := r.regional.Table().Known(link.Key), max(stamp, l.clock).Add(regional.OutlookSpan)
 	if plain := held.Cell(""); plain.HasHadDeadline() && (!held.Leased() || evaluate.Overdue(held, horizon)) {
 		return false
 	}
