@@ -97,10 +97,10 @@ func (c *call) recycle() {
 		return
 	}
 	clear(c.arguments)
-	*c = call{
-		token: c.token[:0], storage: c.storage[:0], reply: c.reply, arguments: c.arguments[:0],
-		done: c.done, timeline: c.timeline,
-	}
+	// A literal with these fields would be built apart and then copied, and a call is large.
+	token, storage, reply, arguments, done, timeline := c.token[:0], c.storage[:0], c.reply, c.arguments[:0], c.done, c.timeline
+	*c = call{}
+	c.token, c.storage, c.reply, c.arguments, c.done, c.timeline = token, storage, reply, arguments, done, timeline
 	spareCalls.Put(c)
 }
 
