@@ -88,8 +88,29 @@ so three runs neither show a loss there nor rule one out.
 ## Wrong guesses, and what is left
 
 - The 250 µs between frames to one peer looked like the floor of an unpipelined read. With it taken out the medians were 0.41, 0.34 and 0.31 ms,
-  against 0.40, 0.58 and 0.32: no gain that this noise could show. It stays.
+  against 0.40, 0.58 and 0.32: no gain that this noise could show. That was wrong, as the next section shows.
 - The checker at first owed a read only what was acknowledged strictly before it was sent. The simulator's scripts send at the very moment of the reply,
   so a mutant that took a failed confirmation for a good one got through.
 - Not measured: reads beside writes. A confirmation waits for entries that are still being synced. A replica could answer with its durable end instead.
 - A node that lacks the shard forwards a pipeline's reads one at a time, as it did before, and each now takes a confirmation of its own.
+
+## A lone read
+
+One connection's bare `GET`s were seven times slower than Valkey's. On a quiet machine their median was 0.247 ms, which is the spacing of frames. So a lane
+that has no other request now sends a confirmation's question and answer at once. With more to do it keeps the spacing, which gathers their frames.
+
+Reads a second, and the median in ms, from `valkey-benchmark -t get -r 2000` at one node of nine, on a quiet Xeon of 32 cores. Each is one run of about a second.
+The two figures for one connection are at the leader and at a follower.
+
+| | one connection | four | 50 |
+| --- | --- | --- | --- |
+| before | 3,720; 3,790 (0.25) | 5,620 (0.74) | 50,600 (0.89) |
+| **frames at once** | 6,280; 6,870 (0.12) | 5,300 (0.78) | 47,800 (0.94) |
+| and the lane writes a lone reply itself ([patch](bare-commands-direct-write.patch)) | 6,470; 7,670 (0.11) | 7,000 (0.54) | 38,900 (1.22) |
+| and no loop naps | 6,530; 7,510 (0.11) | 11,560 (0.31) | 53,000 (0.83) |
+| an eventual login | 26,900 to 27,900 (0.03) | | |
+| Valkey, with no replicas | 33,700 (0.03) | | |
+
+The lane's own write saves one wake-up of six, but puts clients' sockets on the node's busiest thread, so it was left out. Naps halve what four connections get, and
+stay because they [save much CPU at the peak](reactor.md). What remains is two trips and five wake-ups. Only a lease would remove the second trip, and a paused
+leader would then answer wrongly unless clocks mattered. A cache that can do without the promise logs in as eventual, and is nearly as fast as Valkey.

@@ -50,3 +50,36 @@ are still made twice. A read that is run again starts its `TIMEOUT` again.
 
 Each needs the token of the one before, so they reach the core one at a time. Pipelined bare reads still
 share one write. Pipelined bare writes each wait for a disk; prefixed ones do not wait for each other.
+
+## What a request costs its reactor
+
+At 600,000 requests a second, the reactors of `us` were about 70% busy. A profile of them on a Xeon was flat:
+
+| part | share |
+| --- | ---: |
+| reading the cache and building the reply | 31% |
+| system calls for sockets, and naps | 24% |
+| checking and signing tokens, of which HMAC-SHA256 was 7 | 11% |
+| queueing, counting and framing replies | 12% |
+| parsing and rights | 9% |
+| reading the clock | 3% |
+
+| option | gain | kept? |
+| --- | --- | --- |
+| CBC-MAC with AES for tokens. A body has one length and two blocks, so that is sound. The token's label says which MAC it has. | 62 ns a MAC against 340. A request in `BenchmarkCachedReads` takes 1.9 µs against 2.3. | yes, from version 5, with `TIDEMARK_AES_TOKENS=1` |
+| HMAC on saved states and ready-padded blocks | 250 ns a MAC | no: too little for cryptography of our own |
+| A table of tokens that have been checked | Reasoned to be 2%. A shopper's requests go to three nodes, and a miss in the processor's cache costs a third of an HMAC. | no |
+| One reading of the clock for a batch | 2% by the profile; not measured alone | yes |
+| Fewer copies of a call and its response | 6% of that benchmark, in four pairs of five | yes |
+| Cached reads that skip the queue of calls | Reasoned to be 4%, for a second path through the limits on memory | no |
+| io_uring | At most 5%, by the profile. With `--connections 200`, system calls were 41% of a reactor, but entering and leaving them only 2%. The rest is TCP, which a ring runs too. | not built |
+
+Two alternating runs on a quiet Xeon of 32 cores, of 3 s with 20,000 items, give the kept changes together. The reactors' time is from their `loop_busy_seconds_total`.
+
+| | reactors' µs a request, before | after | requests per server CPU-second, before | after |
+| --- | --- | --- | --- | --- |
+| 600,000 a second | 7.54, 7.50 | 6.94, 6.87 | 42,800, 42,400 | 45,200, 44,000 |
+| 160,000 a second, with `--connections 222` | 18.3, 18.9 | 17.7, 17.3 | 15,100, 14,700 | 15,000, 15,600 |
+
+The aim was to halve parsing, tokens and replies, and about a quarter went. Nothing that is left of them is over 2% of a reactor. With many connections the
+reactors are about a quarter of a node's CPU, so 20,000 requests per CPU-second there must come from cheaper rounds.
