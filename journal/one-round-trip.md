@@ -59,5 +59,9 @@ One client in each region sent `STRONG <token> SET` to any node of its region fo
 **The price** is about 7 ms for a write at home that no other follows, and one more publication, since both other regions echo. Neither can tell
 which is nearer to the leader. A write with no token gets no echo. A checkout of three writes at home falls from about 220 ms to 155.
 
+**A wrong guess.** At first three missed echoes in a row stopped the waiting for a second. At 600,000 requests a second one short stall misses that many,
+and one run's median at home was 104 ms. The waiting now stops only when none has come for 200 ms.
+
 **What is left.** A strong write at home still takes two trips if its token names a weaker write of the last 40 ms, as when the shopper has just
-read a busy counter. Under load, streams and strong logs keep a slower beat. At 600,000 requests a second, writes in a row took 73 / 82 / 90.
+read a busy counter. Under load, streams and strong logs keep a slower beat. In `shop` on a quiet Xeon, writes in a row took 64 / 64 / 80 at 160,000 requests a second,
+and 66 to 70 / 73 to 77 / 88 at 600,000.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,9 +28,9 @@ import (
 const (
 	// echoPatience is under the round trip that an echo saves.
 	echoPatience = 30 * time.Millisecond
-	// After mostMissedEchoes in a row, as while a stream drains, no call waits for one until echoRest has passed.
-	mostMissedEchoes = 3
-	echoRest         = time.Second
+	// Once all have been missed for echoDrought, as while a stream drains, no call waits for one until echoRest has passed.
+	echoDrought = 200 * time.Millisecond
+	echoRest    = time.Second
 	// Past mostEchoes on their way, an outcome gets none.
 	mostEchoes = 256
 )
@@ -39,8 +40,8 @@ type echoes struct {
 	owed    [][]byte // keys to publish at this Flush
 	running int
 
-	missed    int
-	restUntil time.Duration
+	missedSince time.Duration // zero if the latest came
+	restUntil   time.Duration
 }
 
 func (e *echoes) owe(key []byte) {
@@ -53,7 +54,8 @@ func (e *echoes) owe(key []byte) {
 }
 
 func (e *echoes) noteMissed(now time.Duration) {
-	if e.missed++; e.missed >= mostMissedEchoes {
+	e.missedSince = cmp.Or(e.missedSince, now)
+	if now-e.missedSince >= echoDrought {
 		e.restUntil = now + echoRest
 	}
 }
@@ -128,7 +130,7 @@ func (r *Replica) awaitEcho(result outcome, lacking cell.Delta) {
 			return
 		}
 		r.Counters["strong writes answered by an echo"]++
-		r.echoes.missed = 0
+		r.echoes.missedSince = 0
 		r.conclude(result, r.regional.Record(c.Key).Vector())
 	})
 }
