@@ -151,7 +151,7 @@ func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vecto
 	_, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (_ hlc.Vector, err error) {
 		fallShort[shard], err = a.cut(ctx, shard, into.Cut)
 		if err == nil {
-			into.Parts[shard], err = archive.WritePart(folder, int(shard), readAhead(a.pages(ctx, service.Read, shard, "")))
+			into.Parts[shard], err = archive.WritePart(folder, int(shard), a.pages(ctx, service.Read, shard, ""))
 		}
 		if err == nil {
 			reservations[shard], err = a.readReservations(ctx, folder, shard)
@@ -180,33 +180,6 @@ func (a *attempt) pages(ctx context.Context, verb service.Verb, shard topology.S
 				reply.Data, err = postponePage(reply.Data, verb, a.delay)
 			}
 			if place = reply.Place; !yield(reply.Data, err) || place == "" {
-				return
-			}
-		}
-	}
-}
-
-// readAhead has the node read the next page while this one is compressed and written.
-func readAhead(pages iter.Seq2[archive.Page, error]) iter.Seq2[archive.Page, error] {
-	type result struct {
-		page archive.Page
-		err  error
-	}
-	return func(yield func(archive.Page, error) bool) {
-		results, unwanted := make(chan result), make(chan struct{})
-		defer close(unwanted)
-		go func() {
-			defer close(results)
-			for page, err := range pages {
-				select {
-				case results <- result{page, err}:
-				case <-unwanted:
-					return
-				}
-			}
-		}()
-		for next := range results {
-			if !yield(next.page, next.err) {
 				return
 			}
 		}

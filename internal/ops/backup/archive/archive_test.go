@@ -2,8 +2,10 @@ package archive
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,5 +99,26 @@ func TestASmallArchiveCannotTakeMuchMemory(t *testing.T) {
 	})
 	if err != nil || total != items || most > 16<<10 {
 		t.Errorf("%d bytes gave %d items, up to %d at once: %v", part.Bytes, total, most, err)
+	}
+}
+
+// Pages are compressed side by side, and the larger take longer. A reader allows a window of only a mebibyte.
+func TestPagesOfAnySizeComeBackInOrder(t *testing.T) {
+	folder, random := t.TempDir(), rand.New(rand.NewPCG(1, 0))
+	const pages = 200
+	part, err := WritePart(folder, 0, func(yield func(Page, error) bool) {
+		for number := range pages {
+			value := make([]byte, random.IntN(1<<random.IntN(23)))
+			yield(Page{}.Append(Item{Key: []byte{byte(number)}, Value: value}), nil)
+		}
+	})
+	must(t, err)
+	var keys []byte
+	must(t, part.Read(folder, func(items []Item) error {
+		keys = append(keys, items[0].Key...)
+		return nil
+	}))
+	if len(keys) != pages || part.Keys != pages || !slices.IsSorted(keys) {
+		t.Errorf("%d keys came back as %v", part.Keys, keys)
 	}
 }

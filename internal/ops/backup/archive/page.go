@@ -56,11 +56,21 @@ func (p Page) Items() (items []Item, err error) {
 	return items, err
 }
 
+func (p Page) each(visit func(Item)) error {
+	r := wire.NewReader(p)
+	for r.More() {
+		visit(decodeItem(r))
+	}
+	return r.Err()
+}
+
+func decodeItem(r *wire.Reader) Item { return Item{r.Blob(), r.Blob(), r.Blob()} }
+
 // Cut decodes at most count items, and returns the rest of the page.
 func (p Page) Cut(count int) (items []Item, rest Page, err error) {
 	r := wire.NewReader(p)
 	for r.More() && len(items) < count {
-		items = append(items, Item{r.Blob(), r.Blob(), r.Blob()})
+		items = append(items, decodeItem(r))
 	}
 	return items, r.Rest(), r.Err()
 }

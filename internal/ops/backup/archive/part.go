@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -32,7 +33,7 @@ type Part struct {
 	Checksum string `json:"sha256"`
 }
 
-// WritePart writes a shard's pages durably, holding only one at a time.
+// WritePart writes a shard's pages durably, holding only a few at a time.
 func WritePart(folder string, shard int, pages iter.Seq2[Page, error]) (Part, error) {
 	return writePart(folder, fmt.Sprintf("shard-%05d.zst", shard), pages)
 }
@@ -54,15 +55,15 @@ func writePart(folder, name string, pages iter.Seq2[Page, error]) (part Part, er
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	hash := sha256.New()
-	compressor, err := zstd.NewWriter(io.MultiWriter(file, hash), zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes))
+	frames, err := newFrameWriter(io.MultiWriter(file, hash))
 	if err != nil {
 		return part, err
 	}
-	if part.Keys, err = writePages(compressor, pages); err != nil {
+	part.Keys, err = writePages(frames, pages)
+	if err := cmp.Or(err, frames.finish()); err != nil {
 		return part, err
 	}
-	if err := errors.Join(compressor.Close(), file.Sync()); err != nil {
+	if err := file.Sync(); err != nil {
 		return part, err
 	}
 	part.Checksum = fmt.Sprintf("%x", hash.Sum(nil))
@@ -70,22 +71,21 @@ func writePart(folder, name string, pages iter.Seq2[Page, error]) (part Part, er
 	return part, err
 }
 
-func writePages(to io.Writer, pages iter.Seq2[Page, error]) (keys int64, _ error) {
+func writePages(to *frameWriter, pages iter.Seq2[Page, error]) (keys int64, _ error) {
 	var lastKey []byte
 	for page, err := range pages {
 		if err != nil {
 			return 0, err
 		}
-		items, err := page.Items()
-		if err != nil {
-			return 0, err
-		}
-		for _, item := range items {
+		err = page.each(func(item Item) {
 			if keys == 0 || !bytes.Equal(item.Key, lastKey) {
 				keys, lastKey = keys+1, item.Key
 			}
+		})
+		if err != nil {
+			return 0, err
 		}
-		if _, err := to.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(page))), page...)); err != nil {
+		if err := to.add(page); err != nil {
 			return 0, err
 		}
 	}

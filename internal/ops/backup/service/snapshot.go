@@ -47,6 +47,9 @@ func newSnapshot(stored table.Stored, writes []cell.Delta, cancels bool) *snapsh
 
 // page returns the live cells and deadlines from a place on, and the place of the next page if there is one.
 func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next string) {
+	if from != "" { // a page after the first is likely to be full
+		page = make(archive.Page, 0, mostBytes+mostBytes/16)
+	}
 	size := 0
 	gone := false
 	keyPlace := "" // of the last key that expires
