@@ -30,9 +30,6 @@ type Disk struct {
 // SavingBytes returns the memory of the checkpoints that wait for the disk, and of what is due behind them.
 func (d *Disk) SavingBytes() int64 { return d.savingBytes.Load() }
 
-// ArchivedBytes returns the size of the entries that are kept beyond the logs, for members that are away.
-func (d *Disk) ArchivedBytes() int64 { return d.archivedBytes.Load() }
-
 // Asides returns how many copies of the stores this process has begun.
 func (h *Host) Asides() int { return int(h.Disk.asidesBegun.Load()) }
 

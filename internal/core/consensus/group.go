@@ -520,6 +520,10 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 	report := status.Group{Role: "follower", Leader: cluster.Name(g.Leader()), Applied: g.applied.Index, Damaged: g.damaged()}
 	report.Version = g.version
 	report.Prefix = g.generation(g.log.Generation()).Prefix
+	report.AwaitsTurn = g.downloadTurn.awaited
+	if g.archive != nil {
+		report.ArchivedBytes = g.archive.bytes
+	}
 	if d := g.download; d != nil {
 		report.SnapshotFrom = cluster.Name(d.from)
 		report.SnapshotBytes = d.bytes

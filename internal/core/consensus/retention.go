@@ -114,7 +114,8 @@ func (g *Group) longestLog() int {
 // reviewArchive follows each checkpoint. There is an archive from well before the log would drop what a member lacks, until none lacks much.
 func (g *Group) reviewArchive() {
 	c, unwanted := &g.checkpoints, g.unwanted()
-	c.oneIsFarBehind = g.repairsInLarge() && g.log.Within(c.saved, g.longestLog()/2) > unwanted
+	helps := g.repairsInLarge() && (g.archive != nil || g.CaughtUp()) // old entries name laggards that have long since caught up
+	c.oneIsFarBehind = helps && g.log.Within(c.saved, g.longestLog()/2) > unwanted
 	worth := math.MaxInt
 	if g.weighing != nil {
 		worth = g.weighing.worth()
@@ -126,7 +127,7 @@ func (g *Group) reviewArchive() {
 	}
 	if g.archive != nil {
 		g.archive.trim(unwanted, worth)
-	} else if g.CaughtUp() && g.log.Size() >= g.longestLog()/2 {
+	} else if g.log.Size() >= g.longestLog()/2 {
 		g.logger.Info("archiving the log for a member that lags")
 		g.Counters["logs archived"]++
 		space := g.generation(g.log.Generation()).Sub(archiveSpace)

@@ -126,6 +126,10 @@ type Group struct {
 	// SnapshotFrom names the machine whose snapshot this member is fetching, if any, and SnapshotBytes has come so far.
 	SnapshotFrom  string `json:"snapshot_from,omitempty"`
 	SnapshotBytes uint64 `json:"snapshot_bytes,omitempty"`
+	// AwaitsTurn means that it needs a snapshot, and waits for the node's others to end.
+	AwaitsTurn bool `json:"awaits_turn,omitempty"`
+	// ArchivedBytes is the size of the entries that it keeps beyond its log, for a member that is away.
+	ArchivedBytes int `json:"archived_bytes,omitempty"`
 	// Prefix begins the stored rows of that snapshot, or else those of the member's state.
 	Prefix []byte `json:"-"`
 	// Damaged means that part of this member's copy has been set aside, and that it has not yet got that back from others.

@@ -126,7 +126,7 @@ func replays(answers []admin.Answer) (tasks []task) {
 }
 
 func entriesLacking(member *status.Group, end uint64) float64 {
-	if member.Role == "leader" || member.Role == "follower" || member.SnapshotFrom != "" {
+	if member.Role == "leader" || member.Role == "follower" || member.SnapshotFrom != "" || member.AwaitsTurn {
 		return 0
 	}
 	return float64(end - member.Applied)
