@@ -40,6 +40,7 @@ const (
 	// A snapshot leaves out the rest.
 	archiveSpace = 'd'
 	bookmarkRow  = 'e' // how far a download has come
+	// disk.HeldFiles comes next.
 )
 
 type checkpoints struct {
@@ -156,9 +157,11 @@ func (g *Group) CheckpointIn(view disk.View) func() transfer.Frozen {
 	}
 }
 
+// These are places in the key of a row of the state store.
+const logAt, partAt = 2, 7
+
 // MachineRow returns whose a row of the state store is, and its name in the machine's space, or nil.
 func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
-	const logAt, partAt = 2, 7
 	if len(rowKey) <= partAt || rowKey[partAt] != machineSpace {
 		return 0, nil
 	}

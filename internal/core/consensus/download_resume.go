@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/core/transfer"
@@ -21,6 +22,8 @@ type bookmark struct {
 	// last is where the receiver's log ended. If that has changed, so may have the reasons for replacing it.
 	last  raftlog.Point
 	place transfer.Place
+	// ofFiles means that only the source matters (download_files.go).
+	ofFiles bool
 }
 
 func (b bookmark) encode(w *wire.Writer) {
@@ -28,10 +31,11 @@ func (b bookmark) encode(w *wire.Writer) {
 	w.Uint(b.bytes)
 	b.last.Encode(w)
 	b.place.Encode(w)
+	w.Bool(b.ofFiles)
 }
 
 func decodeBookmark(r *wire.Reader) bookmark {
-	return bookmark{topology.NodeID(r.Uint()), r.Uint(), raftlog.DecodePoint(r), transfer.DecodePlace(r)}
+	return bookmark{topology.NodeID(r.Uint()), r.Uint(), raftlog.DecodePoint(r), transfer.DecodePlace(r), r.Bool()}
 }
 
 func (g *Group) bookmarkKey() []byte {
@@ -49,7 +53,7 @@ func (g *Group) moveBookmark(d *download) {
 		batch.Delete(g.bookmarkKey())
 	} else {
 		var row wire.Writer
-		bookmark{d.from, d.bytes, g.log.Last(), d.pull.Place()}.encode(&row)
+		bookmark{d.from, d.bytes, g.log.Last(), d.pull.Place(), d.files != nil}.encode(&row)
 		batch.Put(g.bookmarkKey(), row.Bytes)
 	}
 	g.State.Write(batch, nil)
@@ -67,6 +71,10 @@ func (g *Group) findBookmark() (b bookmark, found bool) {
 }
 
 func (g *Group) resumeDownload(b bookmark) {
+	if b.ofFiles {
+		g.keepFiles(b.from, transfer.Patience(time.Minute))
+		return
+	}
 	g.logger.Info("going on with a snapshot", "from", g.Peers.Name(b.from), "mib", b.bytes>>20)
 	g.Counters["snapshots resumed"]++
 	g.download = &download{from: b.from, startedAt: g.Clock.Elapsed(), bytes: b.bytes, early: true, resumed: true, long: true, wrote: true}

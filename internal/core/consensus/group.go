@@ -121,6 +121,7 @@ type Host struct {
 	CheckpointInterval time.Duration
 	// These are as in node.Limits.
 	LargeRepairs    bool
+	FileSnapshots   bool
 	ArchiveBytes    int64
 	DownloadsAtOnce int
 
@@ -222,6 +223,7 @@ type Group struct {
 	snapshots    transfer.Source
 	download     *download
 	downloadTurn downloadTurn
+	keptFiles    *keptFiles
 	downloadAt   time.Duration // the earliest at which one may start
 	room         peers.Room
 	sitsOutUntil time.Duration
@@ -340,6 +342,7 @@ func (g *Group) takeNewID() {
 		id: id, startedAt: g.Clock.Elapsed(), leader: topology.Nobody, rejoin: newRejoin(),
 	}
 	g.abandonDownload()
+	g.dropKeptFiles()
 	g.downloadTurn.giveUp()
 	g.noteReplaying()
 	// What was decided on the old history must not be applied to a new one.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -39,12 +41,15 @@ type download struct {
 	trading bool
 	// long means that it has a turn, and resumed that an earlier process began it, which makes it early.
 	long, resumed bool
+	files         *fileCopy // nil if it is of rows
+	sourceID      uint64    // zero if that is not known
 
 	// Pages that come during one write go together in the next, since a busy
 	// store takes much the same time over a small write as over a large one.
 	staged      *disk.Batch
 	stagedPages int
-	pages       int // so far
+	pages       int    // so far
+	next        []byte // where the next one starts
 	writing     bool
 	wrote       bool
 	whole       *mark // once the last page has come
@@ -108,9 +113,20 @@ func (g *Group) startDownload(from topology.NodeID, term uint64) (started bool) 
 	if g.copying() || !g.mayStartDownload() {
 		return false
 	}
+	from, now := g.sourceFor(from)
+	if !now {
+		return false
+	}
 	g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
 	d := &download{from: from, term: term, startedAt: g.Clock.Elapsed(), trading: g.sitsOut(), pace: g.newPace()}
-	d.pull = transfer.Start(g.Random.Uint64(), g.Clock, g.askerOf(from))
+	d.sourceID = g.member.rejoin.answers[from].ID
+	session, first := g.Random.Uint64(), []byte(nil)
+	if g.takesFiles() {
+		d.files = &fileCopy{id: session}
+		first = []byte{disk.FileForm}
+	}
+	g.inheritKeptFiles(d)
+	d.pull = transfer.StartAt(first, session, g.Clock, g.askerOf(from))
 	g.Widen(d.pull, from)
 	g.download = d
 	return true
@@ -143,8 +159,9 @@ func (h *Host) Widen(pull *transfer.Pull, source topology.NodeID) {
 
 func (g *Group) tickDownload() {
 	g.tickTurn()
+	g.tickKeptFiles()
 	if d := g.download; d != nil && (!d.pull.Tick() || g.sourceGone(d)) {
-		g.abandonDownload()
+		g.breakOffDownload(d)
 	} else if d != nil {
 		g.endRest(d)
 	}
@@ -154,7 +171,7 @@ func (g *Group) tickDownload() {
 func (g *Group) endRest(d *download) {
 	if d.restUntil != 0 && d.restUntil <= g.Clock.Elapsed() && d.stagedPages < mostStagedPages {
 		d.restUntil = 0
-		d.pull.Continue()
+		d.pull.ContinueAt(d.next)
 		g.takeEarlyPages(d)
 	}
 }
@@ -173,6 +190,9 @@ func (g *Group) takeEarlyPages(d *download) {
 func (g *Group) sourceGone(d *download) bool {
 	if d.resumed && d.pages == 0 { // this process may have yet to hear from it
 		return false
+	}
+	if id := g.member.rejoin.answers[d.from].ID; d.files != nil && d.sourceID != 0 && id != 0 && id != d.sourceID {
+		return true // it has probably restarted, and little is lost by starting again
 	}
 	return g.Peers.Silence(d.from) > 8*g.config.Heartbeat+g.Clock.Since(d.startedAt)/4
 }
@@ -228,28 +248,39 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 	staging := g.generation(g.log.Generation() + 1)
 	d.pages++
 	g.Counters["snapshot bytes"] += uint64(len(page.Rows))
-	rowKey := staging.Key(nil)
-	transfer.EachRow(page.Rows, func(name, value []byte) {
-		if len(name) == 0 || name[0] != markRow {
-			rowKey = append(rowKey[:len(staging.Prefix)], name...)
-			d.staged.Put(rowKey, value)
-		}
-	})
+	if d.files != nil {
+		d.next = g.stageFileRows(d, page)
+	} else {
+		transfer.EachRow(page.Rows, func(name, value []byte) { d.stageRow(staging, name, value) })
+		d.next = bytes.Clone(page.Next)
+	}
 	now := g.Clock.Elapsed()
 	nextAt := d.pace.after(len(page.Rows), !d.early || d.resumed, max(g.Peers.DurableTrip(g.self), g.Peers.DurableTrip(d.from)), now)
 	switch {
+	case len(page.Next) == 0 && d.files != nil && !d.files.ended: // the source has only rows
+		d.files = nil
+		if d.wrote {
+			g.discard(staging)
+		}
+		d.pull.ContinueAt(nil)
 	case len(page.Next) == 0:
 		d.whole = &snapshot
 		d.staged.Put(staging.Sub(markRow).Prefix, page.Header) // last, so that only a whole generation has one
 	case nextAt > now || d.stagedPages == mostStagedPages:
 		d.restUntil = max(nextAt, now)
 	default:
-		d.pull.Continue()
+		d.pull.ContinueAt(d.next)
 	}
 	// One that may yet have to wait for a turn writes nothing. To delete that would cost a merge of all that came later.
 	mayWait := g.LargeRepairs && !d.long && d.whole == nil && d.stagedPages < mostStagedPages
 	if !d.writing && d.worthWriting() && !mayWait {
 		g.writeStaged(d)
+	}
+}
+
+func (d *download) stageRow(staging disk.Space, name, value []byte) {
+	if len(name) == 0 || name[0] != markRow {
+		d.staged.PutUnder(staging.Prefix, name, value)
 	}
 }
 
@@ -296,6 +327,10 @@ func (g *Group) writeStaged(d *download) {
 // checkAndInstall reads the snapshot while the member can still go on without it.
 func (g *Group) checkAndInstall(d *download) {
 	staging := g.generation(g.log.Generation() + 1)
+	if _, whole := g.savedAt(g.log.Generation() + 1); !whole {
+		g.refuseSnapshot(errors.New("the store could not make tables of its files"))
+		return
+	}
 	if err := g.config.Machine.Check(staging.Sub(machineSpace), d.whole.machine); err != nil {
 		g.refuseSnapshot(err)
 		return

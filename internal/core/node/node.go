@@ -115,7 +115,10 @@ type Limits struct {
 	// a node takes several replicas at once, and a long absence is made up from archived logs. It is off until it has been
 	// tried on real processes by someone who did not write it; turn it on then. See journal/large-repairs.md.
 	LargeRepairs bool
-	// ArchiveBytes bounds those archives, for all the node's logs together.
+	// FileSnapshots has a snapshot between two stores of sorted runs go as their files, which takes less work and outlives a restart
+	// of its source. It needs LargeRepairs, and is off for the same reason, and until the same time. See journal/large-repairs.md.
+	FileSnapshots bool
+	// ArchiveBytes bounds the archives, for all the node's logs together.
 	ArchiveBytes int64
 	// DownloadsAtOnce bounds a node's long snapshots, and its moves. Each has one reader at its source and one writer here.
 	DownloadsAtOnce int

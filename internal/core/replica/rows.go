@@ -17,7 +17,7 @@ var Layout = disk.Layout{
 	Table: func(rowKey []byte) int {
 		name := nameInTable(rowKey)
 		if name == nil {
-			return 0
+			return consensus.HeldFile(rowKey)
 		}
 		return len(rowKey) - len(name)
 	},

@@ -165,5 +165,5 @@ func (p *Pull) Tick() bool {
 		p.askedAt = p.clock.Elapsed()
 		p.send(Request{Session: p.request.Session, Stalled: true, From: p.request.From})
 	}
-	return !p.spoilt && (!p.awaiting || p.clock.Since(p.heardAt) < patience(p.since-p.startedAt))
+	return !p.spoilt && (!p.awaiting || p.clock.Since(p.heardAt) < Patience(p.since-p.startedAt))
 }

@@ -31,6 +31,13 @@ func (f *Frozen) scan(from []byte, visit func(name, value []byte) bool) {
 	if f.End == nil {
 		span.End = disk.Prefixed(f.Prefix).End
 	}
+	if len(from) > 0 && from[0] >= disk.FileForm {
+		span.Start = f.Prefix
+		if files, can := disk.InFiles(f.View); can {
+			files.ScanFiles(f.Prefix, span, from, visit)
+		}
+		return
+	}
 	f.View.Scan(span, disk.Ascending, func(key, value []byte) bool { return visit(key[len(f.Prefix):], value) })
 }
 
@@ -187,7 +194,7 @@ func (s *Source) Busy() bool { return len(s.sessions) > 0 }
 // Tick closes the sessions that have gone quiet.
 func (s *Source) Tick() {
 	s.close(func(open *session) bool {
-		return s.Clock.Since(open.usedAt) > patience(max(0, open.usedAt-open.openedAt))
+		return s.Clock.Since(open.usedAt) > Patience(max(0, open.usedAt-open.openedAt))
 	})
 }
 

@@ -27,8 +27,8 @@ const (
 	pagesInPiece, leastPieceBytes = 2, 4 << 10
 )
 
-// patience is how long a copy that has gone on for so long may stand still. The more there is to lose, the longer.
-func patience(lasted time.Duration) time.Duration { return abandonAfter + lasted/4 }
+// Patience is how long a copy that has gone on for so long may stand still. The more there is to lose, the longer.
+func Patience(lasted time.Duration) time.Duration { return abandonAfter + lasted/4 }
 
 // Request asks for the rows from From on.
 type Request struct {

@@ -143,6 +143,9 @@ func (p *planner) noteRoom(enough bool) {
 
 // stepFor returns a table's next step, or no urgency if it needs none.
 func (p *planner) stepFor(v *version, t *table, purges uint64, now time.Time) (step, urgency) {
+	if t.runs[0].tier == heldTier {
+		return step{}, 0
+	}
 	unfinished, free := t.unfinished()
 	above := t.runs[free:]
 	mayMergeWhole := unfinished < 0 && v.converted(t)
@@ -160,7 +163,7 @@ func (p *planner) stepFor(v *version, t *table, purges uint64, now time.Time) (s
 	}
 	switch {
 	case tierDue:
-		output := run{tier: min(above[start].tier+1, baseTier-1), inputs: p.fanIn}
+		output := run{tier: min(above[start].tier+1, heldTier-1), inputs: p.fanIn}
 		return step{table: t, first: true, position: free + start, output: output}, toMergeTier + urgency(len(t.runs))
 	case unfinished < 0:
 		return step{}, 0

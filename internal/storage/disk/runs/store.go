@@ -66,6 +66,8 @@ type Store struct {
 	tip        *version // the last that was submitted
 	lineages   uint64
 	conversion conversion
+	arrivals   []*arrival
+	dropping   sync.WaitGroup // the removal of their partial files
 
 	planner planner
 	pace    pace
@@ -226,7 +228,9 @@ func (s *Store) Close() error {
 	for len(s.queue) > 0 {
 		s.drained.Wait()
 	}
+	s.dropArrivals(disk.Span{End: []byte(catalogStart)})
 	s.mutex.Unlock()
+	s.dropping.Wait()
 	err := s.pebble.Close()
 	s.folder.closeAll()
 	return errors.Join(err, s.removeUnused())

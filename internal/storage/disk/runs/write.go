@@ -23,6 +23,7 @@ type write struct {
 	begun, prepared bool
 	spans           []disk.Span
 	added           []addition
+	arrival         *arrival // nil unless it has parts of another store's files
 }
 
 // addition is a new file of a table's.
@@ -113,6 +114,12 @@ func (s *Store) split(w *write) error {
 				return err
 			}
 		}
+		if bytes.HasPrefix(change.Key, []byte(disk.FileOrders)) {
+			if err := s.takeFileOrder(w, change); err != nil {
+				return err
+			}
+			continue
+		}
 		if open == nil {
 			if size := s.layout.Table(change.Key); size > 0 {
 				open, prefix = s.newWriter(kind), bytes.Clone(change.Key[:size])
@@ -136,10 +143,14 @@ func (s *Store) passOn(w *write) {
 	e := s.newEdit(w.batch)
 	for _, span := range w.spans {
 		e.deleteSpan(span)
+		s.dropArrivals(span)
 	}
 	s.conversion.noteDeleted(w.spans, e.swept)
 	for _, each := range w.added {
 		s.addRun(e, each)
+	}
+	if w.arrival != nil {
+		w.added = append(w.added, s.passOnArrival(e, w.arrival)...)
 	}
 	if !w.dueAt.IsZero() {
 		w.batch.Patience = max(1, time.Until(w.dueAt))

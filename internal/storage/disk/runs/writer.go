@@ -175,11 +175,20 @@ func (w *writer) finish() (*file, error) {
 	w.write(place{w.salt, w.size}.seal(families, plainBlock))
 	w.filterBytes = int64(len(families))
 	w.write(w.tail())
-	w.flush()
 	index, err := parseIndex(bytes.Clone(w.fences[sealBytes:]), w.rowBytes)
 	if err != nil {
 		panic("runs: an index that was just written is unreadable")
 	}
+	made, err := w.makeDurable()
+	if err == nil {
+		made.keep(index, bytes.Clone(families[sealBytes:]))
+	}
+	return made, err
+}
+
+// makeDurable ends a file of which all has been given to write.
+func (w *writer) makeDurable() (*file, error) {
+	w.flush()
 	if w.err == nil {
 		w.err = w.handle.SyncData()
 	}
@@ -192,9 +201,7 @@ func (w *writer) finish() (*file, error) {
 	if err := w.close(); err != nil {
 		return nil, err
 	}
-	made := w.folder.add(w.number, w.summary)
-	made.keep(index, bytes.Clone(families[sealBytes:]))
-	return made, nil
+	return w.folder.add(w.number, w.summary), nil
 }
 
 func (w *writer) close() error {
