@@ -171,6 +171,7 @@ func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
 // restore loads the generation that the log continues.
 func (g *Group) restore() error {
 	g.dropArchive()
+	g.dropKeptFiles()
 	space := g.generation(g.log.Generation())
 	current, err := readMark(space, g.Peers.Newest())
 	if err != nil {

@@ -27,7 +27,8 @@ type fileCopy struct {
 
 // keptFiles is those of a download that was broken off.
 type keptFiles struct {
-	from topology.NodeID
+	from       topology.NodeID
+	generation uint64
 	// until is how long their source is waited for.
 	until time.Duration
 }
@@ -97,9 +98,10 @@ func (g *Group) stageFileRows(d *download, page transfer.Page) (next []byte) {
 	return bytes.Clone(page.Next)
 }
 
-// breakOffDownload is abandonDownload for one whose source has gone.
-func (g *Group) breakOffDownload(d *download) {
-	if d.files == nil || !d.wrote || d.whole != nil {
+// breakOffDownload is abandonDownload for one that another is likely to follow.
+func (g *Group) breakOffDownload() {
+	d := g.download
+	if d == nil || d.files == nil || !d.wrote || d.whole != nil {
 		g.abandonDownload()
 		return
 	}
@@ -109,7 +111,7 @@ func (g *Group) breakOffDownload(d *download) {
 }
 
 func (g *Group) keepFiles(from topology.NodeID, patience time.Duration) {
-	g.keptFiles = &keptFiles{from, g.Clock.Elapsed() + patience}
+	g.keptFiles = &keptFiles{from, g.log.Generation() + 1, g.Clock.Elapsed() + patience}
 	staging := g.generation(g.log.Generation() + 1)
 	batch := new(disk.Batch)
 	batch.DeleteSpan(disk.Span{Start: staging.Prefix, End: g.bookmarkKey()})
@@ -128,10 +130,14 @@ func (g *Group) inheritKeptFiles(d *download) {
 }
 
 func (g *Group) dropKeptFiles() {
-	if g.keptFiles != nil {
-		g.keptFiles = nil
-		g.discard(g.generation(g.log.Generation() + 1))
+	if g.keptFiles == nil {
+		return
 	}
+	space := g.generation(g.keptFiles.generation)
+	g.keptFiles = nil
+	batch := new(disk.Batch)
+	batch.DeleteSpan(disk.Span{Start: space.Sub(bookmarkRow).Prefix, End: space.Span().End})
+	g.State.Write(batch, nil)
 }
 
 func (g *Group) tickKeptFiles() {

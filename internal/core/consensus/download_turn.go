@@ -66,6 +66,11 @@ func (g *Group) tickTurn() {
 // copying reports whether this member is fetching a snapshot, or waiting for its turn to.
 func (g *Group) copying() bool { return g.download != nil || g.downloadTurn.awaited }
 
+// InLongRepair reports whether this member has a long snapshot or replay before it. Its node should then not be handed leads.
+func (g *Group) InLongRepair() bool {
+	return g.downloadTurn.held || g.downloadTurn.awaited || g.member.rejoin.replay.begun
+}
+
 // spared reports whether the others have a leader, and commit clients' writes without this member. A lone voter takes none.
 func (g *Group) spared() bool {
 	answers := g.member.rejoin.answers

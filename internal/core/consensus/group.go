@@ -341,8 +341,7 @@ func (g *Group) takeNewID() {
 	g.member = &member{
 		id: id, startedAt: g.Clock.Elapsed(), leader: topology.Nobody, rejoin: newRejoin(),
 	}
-	g.abandonDownload()
-	g.dropKeptFiles()
+	g.breakOffDownload()
 	g.downloadTurn.giveUp()
 	g.noteReplaying()
 	// What was decided on the old history must not be applied to a new one.

@@ -271,8 +271,10 @@ func (g *Group) lastWroteSlowly(member topology.NodeID) bool {
 
 // busyCatchingUp reports whether a member should be handed the lead only for want of another. If a strong log's leader turns
 // slow, so do the regions that have nothing to catch up on. A regional log's members all share that work, whoever leads.
+// They do not share one machine's refill.
 func (g *Group) busyCatchingUp(member topology.NodeID) bool {
-	return (!g.regional() && g.Peers.CatchingUp(member)) || g.hasMuchToApply(member)
+	shared := g.regional() && (!g.LargeRepairs || g.Peers.CatchingUp(g.self))
+	return (!shared && g.Peers.CatchingUp(member)) || g.hasMuchToApply(member)
 }
 
 // hasMuchToApply reports whether a member would keep the log waiting if it led. One that has rejoined has the

@@ -200,6 +200,7 @@ func (g *Group) Close() (failed bool) {
 	g.takeNewID()
 	g.returnRoom()
 	g.dropArchive()
+	g.dropKeptFiles()
 	g.forgetMemento()
 	g.diskCheck.close()
 	g.snapshots.Close()

@@ -161,7 +161,7 @@ func (g *Group) tickDownload() {
 	g.tickTurn()
 	g.tickKeptFiles()
 	if d := g.download; d != nil && (!d.pull.Tick() || g.sourceGone(d)) {
-		g.breakOffDownload(d)
+		g.breakOffDownload()
 	} else if d != nil {
 		g.endRest(d)
 	}
@@ -232,7 +232,7 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 		return
 	}
 	if !g.needs(snapshot) {
-		g.abandonDownload()
+		g.breakOffDownload()
 		return
 	}
 	if d.bytes += uint64(len(page.Rows)); !g.checkRoomForDownload() {

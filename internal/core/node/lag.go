@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -81,7 +82,13 @@ func (n *Node) tickCatchUp() {
 			cutOff, busy = false, busy || n.behind(other) > farBehind
 		}
 	}
-	n.Peers.SetCatchingUp(n.catchUp.goesOn(n.Clock.Elapsed(), cutOff, busy))
+	goesOn := n.catchUp.goesOn(n.Clock.Elapsed(), cutOff, busy)
+	n.Peers.SetCatchingUp(goesOn || slices.ContainsFunc(n.held, inLongRepair))
+}
+
+func inLongRepair(held *replica.Replica) bool {
+	logs := held.Logs()
+	return slices.ContainsFunc(logs[:], (*consensus.Group).InLongRepair)
 }
 
 // misses reports whether a whole region is silent. A node that holds nothing talks to no other region, and so misses none.

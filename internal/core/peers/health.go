@@ -211,11 +211,16 @@ func (p *knowledge) Hung(id topology.NodeID) bool {
 	return p.all[id].hung
 }
 
-// SetCatchingUp says whether this node has much to take in from other regions, or will have once it hears them again.
+// SetCatchingUp says whether this node has much to take in from other regions, or will have once it hears them again, or from its own region.
 func (p *Peers) SetCatchingUp(catchingUp bool) { setCondition(p, &p.condition.catchingUp, catchingUp) }
 
-// CatchingUp reports whether a peer last said so. It may be Well, but is likely to turn slow.
-func (p *knowledge) CatchingUp(id topology.NodeID) bool { return p.all[id].catchingUp }
+// CatchingUp reports whether a node last said so. It may be Well, but is likely to turn slow.
+func (p *knowledge) CatchingUp(id topology.NodeID) bool {
+	if id == p.self {
+		return p.vitals.catchingUp
+	}
+	return p.all[id].catchingUp
+}
 
 // Room is how short a node is of disk.
 type Room uint8

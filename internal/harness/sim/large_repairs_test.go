@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,7 +76,10 @@ func TestARefillTakesAFewShardsAtATime(t *testing.T) {
 	stageWith(t, 2, withLargeShards(6), func(s scene) {
 		empty, most := s.refilling(), 0
 		s.Until(time.Minute, func() bool {
-			most = max(most, len(regionalSnapshots(empty)))
+			copying := len(regionalSnapshots(empty))
+			most = max(most, copying)
+			leads := slices.ContainsFunc(empty.Status().Replicas, func(r status.Replica) bool { return r.Regional.Role == "leader" })
+			s.expect(copying == 0 || !leads, "it has been handed a lead while it is being refilled")
 			return empty.Status().Ready
 		})
 		s.Network.BytesPerSecond = 0

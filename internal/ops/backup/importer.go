@@ -23,8 +23,8 @@ const (
 	partsPerNode = 2
 )
 
-// importer writes one pass in the home region, which is nearest to both others. Each key goes to the node that should
-// lead its shard, so that it is not forwarded, and every node has several imports in flight.
+// importer writes one pass in the home region, which is nearest to both others. Each key goes to the first node of its
+// shard's roster, so that it is not forwarded, and every node has several imports in flight.
 type importer struct {
 	*Cluster
 	pass    pass
@@ -32,7 +32,7 @@ type importer struct {
 	written joiner
 }
 
-// inlet is the way in for the shards that one node should lead.
+// inlet is the way in for the shards whose rosters begin with one node.
 type inlet struct {
 	slots chan struct{}
 	// answering is the node that took the last import, so that a dead one is not tried for every page.
