@@ -43,6 +43,21 @@ A receiver that restarts goes on from a bookmark in its last write. A source tha
 is not harmless. Comparing digests of pages would save nothing: ids are scattered, so within minutes every page has changed. With turns, such a break costs at most four shards.
 Only immutable files can do better.
 
+**A mistake.** The bookmark was first in the same batch as its rows. Every file of rows then reached to the generation's end and overlapped the last, and Pebble merged them all.
+A refill that left 1,158 MiB on the disk before now left 2,535, and took 12 s in place of 4. It is now a write of its own. For the same reason a download writes nothing until it has its turn.
+
+## Files
+
+Between two stores of sorted runs, the files go as rows with special names, so pages, windows, turns and the pace did not change. A receiver hands them to its store in ordinary
+batches, which keeps them in order with the deletion of a snapshot that is given up. A blocking interface beside the store was rejected, since such a deletion could then have overtaken the last file.
+A whole file is kept as a table of its own, and so survives a crash, is counted, and goes with its span, all by code that was there.
+
+The source checks a file's blocks before it completes it, which reads each twice. If the receiver checked, a bad block would fail every snapshot until the source's scrub came to it.
+
+We first dropped the files when the receiver took a new ID. But a source's restart leaves a group of three that is being refilled with one voter, and the recovery gives the receiver a new ID.
+On real processes, with 165 MiB and the source killed half way, 261 MiB were copied in all; with the files kept, 189. With the receiver killed half way, its next process copied 86 MiB as files, or 89 as rows.
+This has its own switch, `Limits.FileSnapshots`. The simulator's store has no files, so only the store's tests and real processes reach it.
+
 ## The window
 
 The receiver cannot name a later page, since only the source knows where each ends. So a request says how many may follow it unasked. Pages share a connection with heartbeats, so the
