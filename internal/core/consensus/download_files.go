@@ -36,14 +36,16 @@ type keptFiles struct {
 // keptFilesLife is how much longer they are kept, in case another snapshot is needed.
 const keptFilesLife = time.Minute
 
-func (g *Group) takesFiles() bool {
+// takesFiles is not settled while an empty store, which converts as the node starts, may be about to take them.
+func (g *Group) takesFiles() (takes, settled bool) {
+	const emptyConversion = time.Second
 	if !g.FileSnapshots || !g.repairsInLarge() {
-		return false
+		return false, true
 	}
 	view := g.State.Freeze()
 	defer view.Close()
-	_, takes := disk.InFiles(view)
-	return takes
+	files, takes := disk.InFiles(view)
+	return takes, takes || files == nil || g.Clock.Since(g.openedAt) > emptyConversion
 }
 
 // HeldFile returns the length of a key's prefix if that names a file which a download holds, and otherwise zero.

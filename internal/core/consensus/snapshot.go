@@ -114,14 +114,15 @@ func (g *Group) startDownload(from topology.NodeID, term uint64) (started bool) 
 		return false
 	}
 	from, now := g.sourceFor(from)
-	if !now {
+	takesFiles, settled := g.takesFiles()
+	if !now || !settled {
 		return false
 	}
 	g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
 	d := &download{from: from, term: term, startedAt: g.Clock.Elapsed(), trading: g.sitsOut(), pace: g.newPace()}
 	d.sourceID = g.member.rejoin.answers[from].ID
 	session, first := g.Random.Uint64(), []byte(nil)
-	if g.takesFiles() {
+	if takesFiles {
 		d.files = &fileCopy{id: session}
 		first = []byte{disk.FileForm}
 	}
