@@ -42,6 +42,9 @@ type FileView interface {
 
 // InFiles returns a view as a FileView, if its store can send files and take them.
 func InFiles(view View) (FileView, bool) {
+	if narrow, is := view.(narrowView); is {
+		view = narrow.View
+	}
 	files, is := view.(FileView)
 	return files, is && files.InFiles()
 }
