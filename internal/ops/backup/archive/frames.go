@@ -29,7 +29,7 @@ type frameWriter struct {
 	frames chan chan []byte // in order
 	// failed is closed when a write has set err, and drained after the last frame.
 	failed, drained chan struct{}
-	err              error
+	err             error
 }
 
 func newFrameWriter(to io.Writer) (*frameWriter, error) {
