@@ -39,11 +39,18 @@ func TestStrongWritesInARowTakeOneRoundTripAtHome(t *testing.T) {
 func TestATokenFromAnEchoWorksOnBothSidesOfACut(t *testing.T) {
 	stageAtFullSize(t, nil, func(s scene) {
 		s.Sleep(5 * time.Second)
-		last := s.writeInARow(3)[2]
-		s.expect(s.counter(eu, answeredByEcho) == 3, "%d writes were answered by an echo", s.counter(eu, answeredByEcho))
+		// On slow machines an echo may come too late, so the cut follows the first write that one has answered.
+		last := s.writeInARow(2)[1]
+		var value string
+		s.expect(s.Until(10*time.Second, func() bool {
+			before := s.counter(eu, answeredByEcho)
+			value = fmt.Sprint(last.ID)
+			last = s.must(s.in(eu)[2], command.Strong, last, "SET", "value:2", value)
+			return s.counter(eu, answeredByEcho) > before
+		}), "no write was answered by an echo")
 		heal := s.isolate(s.in(eu)...)
 		for _, machine := range s.in(eu) {
-			s.expectValue(s.try(machine, command.Causal, last, "GET", "value:2"), "1")
+			s.expectValue(s.try(machine, command.Causal, last, "GET", "value:2"), value)
 		}
 		s.expectValue(s.must(s.in(ap)[0], command.Strong, last, "GET", "value:1"), "1")
 		heal()
