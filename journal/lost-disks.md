@@ -139,7 +139,10 @@ One suspect makes a shard name all its unproven disks, and each then marks itsel
 A first version marked any disk that was present during the wait. A real disk that came back early then counted as a snapshot, so the mark now goes only to the processes that were named together.
 A second marked only in shards that waited for a sibling's sake. On real processes, the first real disk's checkpoint exposed the others in every shard, so the shard with the first evidence
 named its members only then, the real disk among them. An independent test then lost writes by the same gap, with two snapshots and an empty disk: the evidence left with the first snapshot.
-Every wait now marks.
+Every wait now marks. When a fresh seed left needless marks, the first guess was a race, and a delay before marking was built. The cause was that an earlier host was recognised only from a checkpoint, so the delay went again.
+
+**Earlier hosts with their mementos.** A region that went back to all its old machines had no unproven disk to check, and the second wait had been all that caught it.
+A member whose name is seen to have voted on another machine now counts as a lost disk.
 
 ## What no rule can see
 

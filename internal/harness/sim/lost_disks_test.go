@@ -689,3 +689,32 @@ func TestASnapshotStaysNamedWhenTheOtherThatLackedAWriteIsGone(t *testing.T) {
 		s.firstShardRecovers()
 	})
 }
+
+// Two lack a write that has left the region. The laggard's log, though none of it is in a checkpoint, shows that the other is an earlier host.
+func TestAnEarlierHostBesideALaggardNeedsNoOperator(t *testing.T) {
+	stageWith(t, 4, func(shape *Shape) {
+		sized(3, 4)(shape)
+		shape.Limits.CheckpointInterval = time.Hour
+	}, func(s scene) {
+		s.keepsLostDisks = true
+		s.Sleep(2 * time.Second)
+		replaced, laggard, keeper := s.in(us)[0], s.in(us)[1], s.in(us)[2]
+		replaced.Kill()
+		putBack := replaced.Shelve()
+		replaced.Start()
+		s.awaitHealthy("stuck: a node does not become ready")
+		laggard.Crash()
+		s.Sleep(time.Second)
+		for shard := range s.Map.Shards {
+			s.visitAt(keeper).gets(causal, "SET "+s.keyIn(shard, "k")+" v", "OK")
+		}
+		s.Sleep(time.Second)
+		s.cutPower(replaced, keeper)
+		putBack()
+		replaced.Crash()
+		startAll([]*world.Machine{replaced, laggard})
+		s.Sleep(5 * time.Second)
+		keeper.Start()
+		s.awaitHealthy("stuck: a node does not become ready")
+	})
+}

@@ -80,7 +80,7 @@ func (p Poll) withSupplantedDisks() Poll {
 		host, known := m.History.Hosts.Of(m.Machine)
 		return m.Present && m.Disk == Unproven && known && host == m.Host && slices.ContainsFunc(p.Members, func(witness *Member) bool {
 			related := witness.Present && witness.History.Founding() == m.History.Founding()
-			return related && m.Last.Before(witness.Applied) && witness.History.Hosts.differ(m.Machine, m.Host)
+			return related && m.Last.Before(witness.Last) && witness.History.Hosts.differ(m.Machine, m.Host)
 		})
 	}
 	return p.withBehind(supplanted)

@@ -63,7 +63,6 @@ func TestALogGivesItsEvidenceWithoutAllItsMembers(t *testing.T) {
 func TestALaggardIsNotBlamedForWhatAnEarlierHostLacks(t *testing.T) {
 	poll := pollOf("rebooted witness lacking, rebooted witness lacking, rebooted witness ahead")
 	third := poll.Members[2]
-	third.Applied = third.Last
 	third.History.Hosts = third.History.Hosts.With(Hosts{{0, 1}})
 	if decision := Decide(poll); decision.Action != Bootstrap {
 		t.Error(describe(decision))

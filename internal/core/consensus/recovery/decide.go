@@ -27,6 +27,7 @@ type Member struct {
 	// Forgotten means that the strong log has given up its copy, and so may have lost a founding of its from the register.
 	Forgotten bool
 	// overruled means that it calls its disk proven or unproven, and is Behind only by what the others say.
+	// That leaves out one whose name has voted on another machine, since that machine's disk is then a lost one.
 	overruled bool
 }
 
@@ -200,7 +201,7 @@ func (p Poll) withoutStaleProofs() Poll {
 		})
 		if replaced || m.copiesLoneVoter() || p.missedLoneVoter(m) || (leftBehind && isSound(m)) {
 			m = new(*m)
-			m.overruled = m.Disk != Behind
+			m.overruled = m.Disk != Behind && !replaced
 			m.Disk, m.Trusted = Behind, false
 			members[index] = m
 		}

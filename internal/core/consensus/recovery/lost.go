@@ -65,8 +65,8 @@ func (p Poll) hasLostDisk(m *Member, d Decision) bool {
 	if m.Machine == d.Proposer && p.mayBeUnwritten(d.Participants) {
 		missedFounding = false
 	}
-	saysItIsBehind := m.Disk == Behind && !m.overruled
-	if !saysItIsBehind && !missedFounding {
+	knownBehind := m.Disk == Behind && !m.overruled
+	if !knownBehind && !missedFounding {
 		return false
 	}
 	return (registered || p.hasHadVote(m, d.Participants)) && !d.coversEarlierDisks(m)

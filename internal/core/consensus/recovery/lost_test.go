@@ -78,3 +78,12 @@ func TestTheProposerOfABootstrapAfterAFoundingThatWasDroppedHasLostNoDisk(t *tes
 		t.Error(describe(decision))
 	}
 }
+
+// The first two still have their mementos. The third saw their names vote on other machines, whose disks may have the latest writes.
+func TestTheDisksOfSuccessorsAreAwaited(t *testing.T) {
+	poll := pollOf("proven, proven, proven ahead")
+	poll.Members[2].History.Lives = []uint64{NewID(0, 1<<20), NewID(1, 1<<20), NewID(2, 0)}
+	if got := describe(Decide(poll)); got != "await [0 1], their disks" {
+		t.Error(got)
+	}
+}
