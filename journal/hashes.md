@@ -49,7 +49,7 @@ That took another's write p99 from 1.8 to 41 ms and cost 2.0 cores. Now it is 2.
 | where | what | can a client choose a collision? | what one costs |
 | --- | --- | --- | --- |
 | a collection's digest (`table/head.go`) | SipHash-2-4, 128 bits, the cluster's key | no; it could | a hidden write. Its only users are `Beyond`, for offers, publications and the sweep, and `strongCost` |
-| the cache's index (`arena`) | SipHash-2-4, the process's key | no; it could | time: keys are compared whole |
+| the cache's index (`arena`) | SipHash-2-4, the process's key; [now `maphash`](request-cost.md) | no; it could | time: keys are compared whole |
 | the filter of evicted keys, and the census (`table`) | the same | no; it could | a search of the disk: a filter never denies what it holds |
 | the filters and recent rows of `ONCE` ids (`once`) | the same | no; it could | a search: rows are named by the whole key and id |
 | Go's maps | the runtime's, with a random seed | no | time |

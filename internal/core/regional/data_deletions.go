@@ -139,6 +139,7 @@ func (d *data) expectCollection(store disk.Store, place hlc.Timestamp) {
 func (d *data) collect(place, horizon, gcClock hlc.Timestamp) {
 	d.horizon = max(d.horizon, horizon)
 	d.gcClock = max(d.gcClock, gcClock)
+	d.touchDeleted(place)
 	d.Deletions(func(deletion Deletion) bool {
 		if deletion.Place > place || d.effort.Spent() { // a later round takes the rest
 			place = min(place, deletion.Place-1)
@@ -152,4 +153,17 @@ func (d *data) collect(place, horizon, gcClock hlc.Timestamp) {
 		return true
 	})
 	d.deletions.Trim(place)
+}
+
+// touchDeleted readies the keys of the first deletions up to place. They have long left the processor's cache.
+func (d *data) touchDeleted(place hlc.Timestamp) {
+	touched := 0
+	d.deletions.Read(0, func(at hlc.Timestamp, record []byte) bool {
+		r := wire.NewReader(record)
+		_, _, _ = r.Stamp(), r.Vector(), r.Uint()
+		d.table.Touch(cell.KeyOf(r))
+		touched++
+		return at < place && touched < maxReady
+	})
+	d.table.Touched()
 }

@@ -12,7 +12,7 @@ import (
 
 // listReceipts calls done, at once or in a later event, with the receipts that the ledger has for a key.
 func (d *data) listReceipts(store disk.Store, key []byte, done func(once.List)) {
-	if d.ledger.Empty() {
+	if !d.ledger.MayList(key) {
 		done(once.List{Whole: true})
 		return
 	}

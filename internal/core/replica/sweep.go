@@ -92,6 +92,7 @@ func (r *Replica) sweep() {
 
 // journalRound returns a round's keys from the part of the journal between two points, and how far they reach.
 func (r *Replica) journalRound(after, limit hlc.Timestamp) (keys [][]byte, through hlc.Timestamp) {
+	r.touchJournal(after, limit)
 	examined, effort := 0, 0
 	r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
 		if written > limit {
@@ -107,6 +108,22 @@ func (r *Replica) journalRound(after, limit hlc.Timestamp) (keys [][]byte, throu
 		return len(keys) < most && examined < 64*roundKeys && effort < table.EntryEffort
 	})
 	return keys, through
+}
+
+// touchJournal readies both copies of a gentle round's keys, which would each be two waits for memory.
+func (r *Replica) touchJournal(after, limit hlc.Timestamp) {
+	touched := 0
+	r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
+		if written <= limit {
+			r.agreed.Table().Touch(key)
+			r.regional.Table().Touch(key)
+			touched++
+		}
+		return written < limit && touched < gentleRoundKeys
+	})
+	if touched > 0 {
+		r.agreed.Table().Touched()
+	}
 }
 
 // effortToCompare bounds a round, which compares all its keys in one event and holds what they lack.

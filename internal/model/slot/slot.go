@@ -15,8 +15,11 @@ func Of(key []byte) int {
 		}
 	}
 	var sum uint16
+	for ; len(key) >= 4; key = key[4:] { // four lookups that need not wait for each other
+		sum = crcTables[3][byte(sum>>8)^key[0]] ^ crcTables[2][byte(sum)^key[1]] ^ crcTables[1][key[2]] ^ crcTables[0][key[3]]
+	}
 	for _, b := range key {
-		sum = sum<<8 ^ crcTable[byte(sum>>8)^b]
+		sum = sum<<8 ^ crcTables[0][byte(sum>>8)^b]
 	}
 	return int(sum % Count)
 }
@@ -33,15 +36,17 @@ var keys = func() (keys [Count][2]byte) {
 	return keys
 }()
 
-// crcTable is for CRC-16/XMODEM.
-var crcTable = func() (table [256]uint16) {
+// crcTables is for CRC-16/XMODEM. Each has the sums of a byte that is followed by so many zeros.
+var crcTables = func() (tables [4][256]uint16) {
 	const polynomial = 0x1021
-	for index := range table {
+	for index := range 256 {
 		sum := uint16(index) << 8
-		for range 8 {
-			sum = sum<<1 ^ polynomial*(sum>>15)
+		for zeros := range tables {
+			for range 8 {
+				sum = sum<<1 ^ polynomial*(sum>>15)
+			}
+			tables[zeros][index] = sum
 		}
-		table[index] = sum
 	}
-	return table
+	return tables
 }()

@@ -262,7 +262,9 @@ func (a *Arena) allocate(size int) (entry, place) {
 	newest := a.queue[len(a.queue)-1]
 	where := placeOf(newest, a.filled[newest])
 	a.filled[newest] += size
-	return a.from(where)[:size], where
+	rest := a.from(where)
+	prefetch.Beyond(rest[:size])
+	return rest[:size], where
 }
 
 func placeOf(segment uint32, offset int) place {

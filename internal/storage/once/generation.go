@@ -26,6 +26,10 @@ func (g *generation) mayHold(id trace) bool {
 	return g.count > 0 && (g.unread != nil || g.sieve.mayHold(id))
 }
 
+func (g *generation) mayHoldKey(checksum uint32) bool {
+	return g.count > 0 && (g.unread != nil || g.sieve.mayHoldKey(checksum))
+}
+
 // ReadAhead rebuilds a restored ledger's filters in the background. Until they
 // are whole, every new id costs a search of the disk.
 func (l *Ledger) ReadAhead(store disk.Store) {
@@ -38,12 +42,12 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 		return
 	}
 	l.reading = true
-	var traces []trace
+	var traces []storedTrace
 	var next []byte
 	var quoting bool
 	disk.ScanLater(store, func() { traces, quoting, next = l.readTraces(lacking.unread, rowsAtOnce) }, func() {
 		for _, traced := range traces {
-			lacking.sieve.add(traced)
+			lacking.sieve.add(traced.trace, traced.checksum)
 		}
 		for _, g := range [...]*generation{&l.current, &l.previous} { // it may have aged meanwhile
 			if g.sieve == lacking.sieve {
@@ -55,8 +59,13 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 	})
 }
 
+type storedTrace struct {
+	trace
+	checksum uint32 // of its key
+}
+
 // readTraces reads only the store. Next is nil at the end of the generation.
-func (l *Ledger) readTraces(from []byte, count int) (traces []trace, quoting bool, next []byte) {
+func (l *Ledger) readTraces(from []byte, count int) (traces []storedTrace, quoting bool, next []byte) {
 	span := disk.Span{Start: from, End: disk.Prefixed(from[:l.nameAt()]).End}
 	l.space.Scan(span, disk.Ascending, func(rowKey, row []byte) bool {
 		if len(traces) == count {
@@ -64,8 +73,8 @@ func (l *Ledger) readTraces(from []byte, count int) (traces []trace, quoting boo
 			return false
 		}
 		quoting = quoting || quotes(row)
-		if _, id := SplitName(rowKey[l.nameAt():]); len(id) > 0 {
-			traces = append(traces, l.traceOf(rowKey, id))
+		if key, id := SplitName(rowKey[l.nameAt():]); len(id) > 0 {
+			traces = append(traces, storedTrace{l.traceOf(rowKey, id), checksumOf(key)})
 		}
 		return true
 	})

@@ -63,6 +63,12 @@ func (l *List) put(name, value []byte) bool {
 // Generation numbers the ids that are being remembered now. They will all be forgotten together.
 func (l *Ledger) Generation() uint64 { return l.number }
 
+// MayList reports false only if the ledger has no id for a key.
+func (l *Ledger) MayList(key []byte) bool {
+	checksum := checksumOf(key)
+	return l.current.mayHoldKey(checksum) || l.previous.mayHoldKey(checksum)
+}
+
 // List lists those of a key's ids whose names have a prefix, and leaves that out. It is of the ids that the ledger has now,
 // but finish does the searching. If stored is a view that was frozen now, finish may be called later and outside the core.
 func (l *Ledger) List(stored disk.Reader, key, namePrefix []byte) (finish func() List) {
@@ -75,13 +81,13 @@ func (l *Ledger) ListCurrent(stored disk.Reader, key, namePrefix []byte) (finish
 }
 
 func (l *Ledger) listFrom(oldest uint64, stored disk.Reader, key, namePrefix []byte) (finish func() List) {
+	checksum := checksumOf(key)
 	var prefixes [][]byte
 	for index, g := range [...]*generation{&l.previous, &l.current} {
-		if number := l.number - 1 + uint64(index); number >= oldest && g.count > 0 {
+		if number := l.number - 1 + uint64(index); number >= oldest && g.mayHoldKey(checksum) {
 			prefixes = append(prefixes, bytes.Clone(l.keyOf(number, key, namePrefix)))
 		}
 	}
-	checksum := checksumOf(key)
 	inMemory := [...]recent{l.saving, l.unsaved.frozenFor(checksum)}
 	return func() List {
 		all := List{Whole: true}

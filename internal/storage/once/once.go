@@ -113,10 +113,11 @@ func (l *Ledger) Remember(key, id, reply []byte) {
 	if len(id) > 0 {
 		rowKey := l.keyOf(l.number, key, id)
 		traced := l.traceOf(rowKey, id)
-		l.unsaved.add(traced.hashed, checksumOf(key), rowKey, reply)
+		checksum := checksumOf(key)
+		l.unsaved.add(traced.hashed, checksum, rowKey, reply)
 		l.unsavedBytes += len(rowKey) + len(reply)
 		l.current.count++
-		l.current.sieve.add(traced)
+		l.current.sieve.add(traced, checksum)
 		l.current.quotes = l.current.quotes || quotes(reply)
 	}
 }

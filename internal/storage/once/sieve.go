@@ -20,14 +20,30 @@ type sieve struct {
 	own, foreign bloom.Filter
 	// unfiled is hashes for foreign. Each misses the processor's cache, which takes far less time if many do together.
 	unfiled []uint64
+	// keys has two bits for each key that has an id, so that a strong request for any other needs no list. It is nil until the first.
+	keys *[keyWords]uint64
 	// ownCount sizes the next generation's filter.
 	ownCount int
 }
 
+// keyWords rules out four keys in five when a shard has ids for 330,000.
+const keyWords = 16 << 10
+
+func keyBits(checksum uint32) uint64 { return 1<<(checksum>>20%64) | 1<<(checksum>>26) }
+
+func (s *sieve) mayHoldKey(checksum uint32) bool {
+	return s.keys != nil && keyBits(checksum)&^s.keys[checksum%keyWords] == 0
+}
+
 func newSieve(expected int) *sieve { return &sieve{own: bloom.Growing(expected)} }
 
-func (s *sieve) add(id trace) {
+// add takes an id, and the checksum of its key.
+func (s *sieve) add(id trace, checksum uint32) {
 	const mostUnfiled = 64
+	if s.keys == nil {
+		s.keys = new([keyWords]uint64)
+	}
+	s.keys[checksum%keyWords] |= keyBits(checksum)
 	s.kinds |= id.kind
 	if !id.foreign {
 		s.own.Add(id.hashed)

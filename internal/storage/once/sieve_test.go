@@ -53,3 +53,45 @@ func TestAScopedLedgerFindsTheIDsOfEveryRegionAndKind(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAKeyThatHasIDsNeedsAList(t *testing.T) {
+	const keys = 3000
+	store := memory.New()
+	space := disk.Space{Reader: store, Prefix: []byte("o")}
+	ledger := once.New(space, window, keyed.Key{})
+	check := func(when string, mostWrong int) {
+		wrong := 0
+		for number := range 2 * keys {
+			key := fmt.Append(nil, number)
+			listed := len(ledger.List(store, key, nil)().Rows)
+			if number < keys && (listed != 1 || !ledger.MayList(key)) {
+				t.Fatalf("%s, key %s has %d ids, or is denied", when, key, listed)
+			}
+			if number >= keys && ledger.MayList(key) {
+				wrong++
+			}
+		}
+		if wrong > mostWrong {
+			t.Errorf("%s, %d keys that have no id would be searched for", when, wrong)
+		}
+	}
+	for number := range keys {
+		if number == keys/2 {
+			ledger.Age(window)
+		}
+		ledger.Remember(fmt.Append(nil, number), []byte("id"), []byte("reply"))
+	}
+	check("at first", keys/100)
+
+	batch, header := new(disk.Batch), new(wire.Writer)
+	store.Write(batch, ledger.Checkpoint(batch, header))
+	store.Sync(store.Unsynced())
+	ledger = once.New(space, window, keyed.Key{})
+	ledger.Restore(wire.NewReader(header.Bytes))
+	check("just after a restore", keys)
+	for range 4 {
+		ledger.ReadAhead(store)
+		store.Sync(store.Unsynced())
+	}
+	check("once the filters are read", keys/100)
+}

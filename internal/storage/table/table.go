@@ -166,6 +166,9 @@ func (t *Table) TryRead(key []byte, into *Record) {
 // Touch makes a use of a key quicker, if that comes soon after the cache's next Advance.
 func (t *Table) Touch(key []byte) { t.cache.packed.Expect(t.owner, key) }
 
+// Touched is that Advance, for a caller that is about to use its keys.
+func (t *Table) Touched() { t.cache.Advance() }
+
 // cached returns a key's record from the cache, or else an empty one.
 func (t *Table) cached(key []byte, how access) (record *Record, found bool) {
 	record = t.working
