@@ -53,6 +53,9 @@ type Machine interface {
 	Expect(store disk.Store, command []byte)
 	// ExpectEntry does the same for the preamble of the entry that is next to be applied, inside Await.
 	ExpectEntry(store disk.Store, preamble []byte)
+	// Touch says that a command is about to be applied, and Touched that no more are for now. They only save waits for memory.
+	Touch(command []byte)
+	Touched()
 	// Partial, Allow and Await are as in table.Table, for all that those two fetch.
 	Partial() bool
 	Allow(effort int, expect func()) (spent int)

@@ -46,6 +46,8 @@ type onlooker struct {
 
 func (o onlooker) Begin(term uint64, preamble []byte)   { o.outlook.Begin(term, preamble) }
 func (o onlooker) Apply(command []byte) error           { return o.outlook.Apply(command) }
+func (onlooker) Touch([]byte)                           {}
+func (onlooker) Touched()                               {}
 func (onlooker) UseVersion(version.Number)              {}
 func (onlooker) Bootstrap(uint64, recovery.Doubt)       {}
 func (onlooker) Found(uint64, recovery.Doubt, []uint64) {}

@@ -357,8 +357,22 @@ func (g *Group) beginApplying(r *wire.Reader) {
 	g.config.Machine.Begin(g.applied.Term, r.Blob())
 }
 
+// touchedAtOnce is how many commands' keys are readied together, to be used while the processor's cache still has them.
+const touchedAtOnce = 32
+
+func (g *Group) touchCommands(r wire.Reader) {
+	for count := 0; count < touchedAtOnce && r.More(); count++ {
+		_, _ = r.Fixed(), r.Uint()
+		g.config.Machine.Touch(r.Blob())
+	}
+	g.config.Machine.Touched()
+}
+
 func (g *Group) applyCommands(r *wire.Reader) {
-	for r.More() {
+	for count := 0; r.More(); count++ {
+		if count%touchedAtOnce == 0 {
+			g.touchCommands(*r)
+		}
 		boot, ticket := r.Fixed(), r.Uint()
 		if err := g.config.Machine.Apply(r.Blob()); err != nil {
 			g.noteRefusal(err)

@@ -318,7 +318,6 @@ func (n *Node) Flush() (next time.Duration) {
 		n.flushReplicas()
 	}
 	n.Peers.Flush()
-	n.Cache.Advance()
 	n.Cache.Trim()
 	n.exchangeNews()
 	n.shareLoad()

@@ -195,7 +195,7 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 			m.Expect(store, r.Blob())
 		}
 	case publishCommand:
-		_, _, _, _ = r.Vector(), r.Stamp(), r.Stamp(), r.Uint()
+		skipToPublished(r)
 		delta := *r
 		expectDelta(store, m.data.table.Expect(store, cell.KeyOf(r)), delta)
 	case lapseCommand, sweepCommand, reclaimCommand:

@@ -247,8 +247,9 @@ func (r *rig) reveal(m *Machine, shard int) {
 func (r *rig) apply(m *Machine, commands [][]byte) {
 	for _, encoded := range commands {
 		m.Expect(readsAtOnce{}, encoded)
+		m.Touch(encoded)
 	}
-	m.cache.Advance()
+	m.Touched()
 	for _, encoded := range commands {
 		if err := m.Apply(encoded); err != nil || m.outcome.Refused {
 			r.b.Fatal("a command was refused: ", err)

@@ -25,7 +25,7 @@ type Deletion struct {
 
 // queueDeletion queues the tombstones that a write left in the table with this number.
 func (d *data) queueDeletion(tableNumber uint64, record *table.Record, written cell.Delta) {
-	deletion := cell.Delta{Key: written.Key}
+	deletion := cell.Delta{Key: written.Key, Parts: d.tombstones[:0]}
 	for index := range written.Parts {
 		part := &written.Parts[index]
 		if merged := record.Cell(part.Name); merged.Tombstone() {
@@ -45,6 +45,7 @@ func (d *data) queueDeletion(tableNumber uint64, record *table.Record, written c
 		cell.Delta{Key: deletion.Key, Parts: tombstones}.Encode(w)
 		d.deletions.Append(d.deletions.Last()+1, w.Bytes)
 	}
+	clear(d.tombstones[:min(len(deletion.Parts), len(d.tombstones))])
 	if evaluate.Crowding(record) {
 		d.PressForCollection()
 	}

@@ -3,13 +3,48 @@ package regional
 import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
+// Touch implements consensus.Machine.
+func (m *Machine) Touch(encoded []byte) {
+	switch r := wire.NewReader(encoded); r.Byte() {
+	case writeCommand:
+		_, key := peekWrite(*r)
+		m.data.table.Touch(key)
+	case chainCommand:
+		for r.More() {
+			m.Touch(r.Blob())
+		}
+	case publishCommand:
+		skipToPublished(r)
+		m.data.table.Touch(cell.KeyOf(r))
+	}
+}
+
+// Touched implements consensus.Machine.
+func (m *Machine) Touched() { m.data.table.Touched() }
+
+// peekWrite reads no more of a write than decodeWrite must to find its id and key.
+func peekWrite(r wire.Reader) (id, key []byte) {
+	r.Fixed()
+	if r.Bool() {
+		r.Vector()
+	}
+	return r.Blob(), command.KeyOf(&r)
+}
+
+// skipToPublished reads a publication up to its delta.
+func skipToPublished(r *wire.Reader) { _, _, _, _ = r.Vector(), r.Stamp(), r.Stamp(), r.Uint() }
+
 // expectWrite starts to fetch a local write's key, its id, and the rows that it needs of a large collection.
 func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
+	if id, _ := peekWrite(*r); len(id) == 0 && !m.data.table.MayReadDisk() {
+		return
+	}
 	c := &m.expected
 	decodeWrite(r, c, &m.expectedAttempt)
 	for _, name := range m.expectedAttempt.Names() {

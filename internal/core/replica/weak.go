@@ -49,7 +49,8 @@ func (r *Replica) TryRead(now time.Duration, wall time.Time, request *command.Re
 	if !ok || evaluate.ReadCost(record, &request.Command) >= quickCost {
 		return response, false
 	}
-	if evaluate.NeedsTime(&request.Command) || evaluate.Unsettled(record, r.tryOverdueAt(now)) {
+	// The lane keeps changing what is overdue, so to ask is a trip to its processor.
+	if evaluate.NeedsTime(&request.Command) || (record.HasHadDeadline() && evaluate.Unsettled(record, r.tryOverdueAt(now))) {
 		return response, false
 	}
 	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), seen, r.region), !record.Missed()

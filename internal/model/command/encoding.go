@@ -72,6 +72,12 @@ func (c *Command) Decode(r *wire.Reader) {
 	}
 }
 
+// KeyOf reads only as much of an encoded command as gives its key.
+func KeyOf(r *wire.Reader) []byte {
+	r.Byte()
+	return r.Blob()
+}
+
 // Size returns about how many bytes Encode writes.
 func (c *Command) Size() int {
 	const framing = 4

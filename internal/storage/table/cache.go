@@ -177,9 +177,6 @@ func (c *Cache) release(r *Record) {
 	}
 }
 
-// Advance is as in arena.Arena.
-func (c *Cache) Advance() { c.packed.Advance() }
-
 // Trim moves towards the budget, by a bounded amount of work. It gives each
 // large record a second chance if it was used since it last had one.
 func (c *Cache) Trim() {

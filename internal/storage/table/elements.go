@@ -224,6 +224,9 @@ func (r *Record) shed() {
 		}
 	}
 	keepAll := r.small()
+	if keepAll && !r.hasEmptyRow() { // as after nearly every write
+		return
+	}
 	r.elements = slices.DeleteFunc(r.elements, func(e element) bool {
 		release := e.savedBy <= r.shedAt && (len(e.row) == 0 || !keepAll && e.name < r.knownFrom)
 		if release {
@@ -231,6 +234,15 @@ func (r *Record) shed() {
 		}
 		return release
 	})
+}
+
+func (r *Record) hasEmptyRow() bool {
+	for index := range r.elements {
+		if len(r.elements[index].row) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Scan visits the elements, tombstones included, whose names are from start up

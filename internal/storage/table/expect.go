@@ -26,7 +26,6 @@ func (t *Table) RoomAhead() int {
 func (t *Table) Expect(store disk.Store, key []byte) (large *Record) {
 	t.expectBlocks(store, key)
 	if !t.Partial() {
-		t.Touch(key)
 		return nil
 	}
 	lacks, large := t.lacksForWrite(key)

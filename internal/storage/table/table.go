@@ -163,11 +163,11 @@ func (t *Table) TryRead(key []byte, into *Record) {
 	into.peeking = true
 }
 
-// Touch makes a use of a key quicker, if that comes soon after the cache's next Advance.
+// Touch makes a use of a key quicker, if that comes soon after the next Touched of any of the cache's tables.
 func (t *Table) Touch(key []byte) { t.cache.packed.Expect(t.owner, key) }
 
-// Touched is that Advance, for a caller that is about to use its keys.
-func (t *Table) Touched() { t.cache.Advance() }
+// Touched says that no more keys will be touched for now.
+func (t *Table) Touched() { t.cache.packed.Advance() }
 
 // cached returns a key's record from the cache, or else an empty one.
 func (t *Table) cached(key []byte, how access) (record *Record, found bool) {
