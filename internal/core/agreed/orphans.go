@@ -196,6 +196,9 @@ func (m *Machine) markOrphans(record *table.Record, cells cell.Delta) {
 // lacksStrongWrite reports whether a cell that is offered has a strong write which the one held has lost. A deletion from up to
 // the floor may have been dropped instead. But the floor also passes writes that nobody has deleted, and that nobody has offered yet.
 func (m *Machine) lacksStrongWrite(held, offered cell.Cell) bool {
+	if !offered.Unseen(held, 0).Has(cell.Strong) { // which both of the other tests imply
+		return false
+	}
 	return offered.Unseen(held, m.floor).Has(cell.Strong) || offered.Undeleted().Unseen(held, 0).Has(cell.Strong)
 }
 

@@ -24,6 +24,7 @@ type reservations struct {
 	changes  []rowChange // of the present command, while there are taps
 	expected struct {
 		delta   cell.Delta
+		room    cell.Room
 		command command.Command
 		attempt once.Attempt
 	}

@@ -46,7 +46,8 @@ func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
 		return
 	}
 	c := &m.expected
-	decodeWrite(r, c, &m.expectedAttempt)
+	_, _, id := decodeWrite(r, c)
+	m.expectedAttempt.DecodeNames(r, id, c)
 	for _, name := range m.expectedAttempt.Names() {
 		m.expectedID = append(append(m.expectedID[:0], byte(m.region)), name...) // as in scoped
 		m.data.ledger.Expect(store, c.Key, m.expectedID)

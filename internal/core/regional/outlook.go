@@ -6,7 +6,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
-	"github.com/quayside/tidemark/internal/storage/once"
 )
 
 // An Outlook says what a machine's streams would hold if it applied some more entries, without applying them.
@@ -28,7 +27,6 @@ type Outlook struct {
 
 	// Reused from one write to the next.
 	command command.Command
-	attempt once.Attempt
 }
 
 // OutlookSpan is how far ahead a deadline may be, and still come due before the commands on their way are applied.
@@ -89,7 +87,7 @@ func (o *Outlook) Apply(encoded []byte) error {
 	kind := r.Byte()
 	switch kind {
 	case writeCommand:
-		above, dependencies, _ := decodeWrite(r, &o.command, &o.attempt)
+		above, dependencies, _ := decodeWrite(r, &o.command)
 		o.depend(dependencies)
 		o.stamp(above, stampsInWrite)
 		o.unusual = o.unusual || !Foreseeable(&o.command)

@@ -52,6 +52,14 @@ func EncodeUser(w *wire.Writer, request *command.Request, active version.Number)
 
 // Decode reads what EncodeUser wrote after an id and a command. It reuses the attempt's memory.
 func (a *Attempt) Decode(r *wire.Reader, id []byte, c *command.Command) {
+	a.DecodeNames(r, id, c)
+	if a.hasUser {
+		a.digest = a.hash(c)
+	}
+}
+
+// DecodeNames is Decode for a caller that wants only Names.
+func (a *Attempt) DecodeNames(r *wire.Reader, id []byte, c *command.Command) {
 	a.names, a.filedAs, a.hasUser = a.names[:0], nil, false
 	if len(id) == 0 || r.Err() != nil {
 		return
@@ -63,7 +71,7 @@ func (a *Attempt) Decode(r *wire.Reader, id []byte, c *command.Command) {
 	a.old.Bytes = append(append(a.old.Bytes[:0], oldKind), id...)
 	a.filedAs = a.old.Bytes
 	if a.hasUser = r.More(); a.hasUser {
-		a.user, a.digest = r.Blob(), a.hash(c)
+		a.user = r.Blob()
 		a.later.Bytes = append(a.later.Bytes[:0], laterUser)
 		a.later.Blob(a.user)
 		a.later.Raw(id)
