@@ -33,6 +33,8 @@ type forwarder struct {
 	// askedAt is, for each node, when it was first sent a request that nothing from it has followed.
 	askedAt map[topology.NodeID]time.Duration
 	serving int // requests that others have passed here
+
+	promptness promptness
 }
 
 type forwarded struct {
@@ -73,6 +75,12 @@ func (n *Node) member(shard topology.ShardID) *replica.Replica {
 func (n *Node) targetFor(c *replica.Call, shard topology.ShardID, declined topology.NodeID) topology.NodeID {
 	usable := func(id topology.NodeID) bool { return id != n.self && id != declined && n.Peers.Alive(id) }
 	first := n.target(shard, declined, usable)
+	if first != topology.Nobody && declined == topology.Nobody {
+		if other := n.prompterThan(first, c, shard); other != topology.Nobody {
+			n.Counters["reads that went round a slow holder"]++
+			return other
+		}
+	}
 	if first == topology.Nobody || !n.ageUnknown(c, shard, first) {
 		return first
 	}
@@ -274,9 +282,11 @@ func (n *Node) conclude(sent forwarded, declined bool, response command.Response
 
 // tickForwards gives up on nodes that do not answer, and on attempts that an earlier one has made needless.
 func (n *Node) tickForwards() {
+	n.notePromptness()
 	overdue := map[uint64]forwarded{}
 	for id, sent := range n.forwarder.pending {
-		if n.Clock.Elapsed() >= sent.call.Deadline || sent.call.Repeatable() && n.seemsLost(sent) || sent.call.LateAnswer != nil {
+		lost := sent.call.Repeatable() && n.seemsLost(sent)
+		if lost || n.Clock.Elapsed() >= sent.call.Deadline || sent.call.LateAnswer != nil || n.hedgeFor(sent) != topology.Nobody {
 			overdue[id] = sent
 		}
 	}
@@ -287,14 +297,20 @@ func (n *Node) tickForwards() {
 			sent.call.Done(*late)
 			continue
 		}
+		other := n.hedgeFor(sent)
 		if sent.call.InDoubt = true; n.Clock.Elapsed() >= sent.call.Deadline {
 			sent.call.Fail(errNoReplica)
+			continue
+		}
+		n.listenFor(id, sent.call)
+		if other != topology.Nobody {
+			n.Counters["reads repeated at a prompter holder"]++
+			n.forward(sent.call, sent.shard, other)
 			continue
 		}
 		if n.forwarder.leaders[sent.shard] == sent.to {
 			n.forwarder.leaders[sent.shard] = topology.Nobody
 		}
-		n.listenFor(id, sent.call)
 		n.route(sent.call, sent.shard, sent.to)
 	}
 }
