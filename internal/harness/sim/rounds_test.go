@@ -66,7 +66,7 @@ func TestRoundsAreSharedOnlyWhileThereIsACrowd(t *testing.T) {
 func TestARegionOfThreeHasOneLeaderAndKeepsOneWhenThatDies(t *testing.T) {
 	stageWith(t, 3, func(shape *Shape) {
 		quickMachines(shape)
-		shape.Limits.SpreadLeaders = false
+		shape.SpreadLeaders = false
 	}, func(s scene) {
 		leadersSeenBy := func(witness *world.Machine) map[*world.Machine]bool {
 			leaders := map[*world.Machine]bool{}

@@ -71,7 +71,7 @@ func stageAlone(t *testing.T, seeds uint64, adjust func(*Shape), script func(sce
 			shape.fixLanes(lanes)
 			// Many scripts part one shard from the rest by way of its leader. LEADERS=shared plays them with one leader for
 			// all, which a few of them cannot bear. See journal/one-leader.md.
-			shape.Limits.SpreadLeaders = os.Getenv("LEADERS") != "shared"
+			shape.SpreadLeaders = os.Getenv("LEADERS") != "shared"
 			adjust(&shape)
 			result := newRun(seed, options, shape).play(func(r *run) { script(scene{r}) })
 			fmt.Fprintf(t.Output(), "%v simulated, digest %016x\n", result.Simulated.Round(time.Second), result.Digest)

@@ -25,6 +25,8 @@ type Shape struct {
 	Version version.Number
 	// Each node draws its number of lanes from these at every start.
 	LeastLanes, MostLanes int
+	// SpreadLeaders overrides that of Limits, which scripts often replace as a whole.
+	SpreadLeaders bool
 	// LocalDisks is as in world.Config.
 	LocalDisks float64
 
@@ -104,7 +106,7 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	if options.LocalDisks {
 		s.LocalDisks = pick(random, 1, 1, 0.7)
 	}
-	s.Limits.SpreadLeaders = random.IntN(2) == 0
+	s.SpreadLeaders = random.IntN(2) == 0
 	return s
 }
 
