@@ -36,7 +36,8 @@ Six shards do not only mean six logs. They also meant three leaders, each with r
   lane one leader, and the same shards as a lane of each peer, so no frame is handed from one lane to another.
 - A round's entries reach the log store together. An idle store used to commit the first log's alone, and the rest waited for two syncs.
 - A frame within the region that has nothing urgent waits for the next round's (`peers.Spacing`).
-- News of the frontier goes abroad by one link for each pair of regions. The refresh, five times a second, still uses all nine.
+- News of the frontier goes abroad by three links with no machine in common, and not by nine. The refresh, five times a second, still uses all.
+  We first used one link, as the figures below did. A strong write then timed out beside one machine that lagged, in three simulated runs of eight.
 - A loop that is busy more than half of the time naps, and is not woken ([threads](threads.md)).
 
 The order of leaders is worked out from the map, and is not stored in it. We first changed the rosters themselves. But a founding map is

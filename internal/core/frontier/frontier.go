@@ -221,9 +221,14 @@ func (t *Tracker) Tick() {
 		changed := t.frontier[other] != t.told.frontier[other] || t.wanted[other] != t.told.wanted[other] ||
 			t.needed[t.region] != t.told.needed[t.region]
 		if aggregating && (refresh || draining) {
-			t.tellAbroad(other, aggregatorCount)
-		} else if place == 0 && changed { // the first there passes it on, and a refresh makes up for a loss
-			t.tellAbroad(other, 1)
+			for _, id := range t.chooseAbroad(other) {
+				t.tell(id, false)
+			}
+		} else if aggregating && changed {
+			// Each aggregator has a partner of its own, so no one slow machine or link delays the news.
+			if there := t.chooseAbroad(other); len(there) > 0 {
+				t.tell(there[place%len(there)], false)
+			}
 		}
 	}
 	t.told, t.shardsNews, t.toldAt, t.refreshedAt = t.news, false, t.clock.Elapsed(), t.peers.Beat(refreshEvery)
@@ -242,17 +247,15 @@ func (t *Tracker) choose(candidates []topology.NodeID) []topology.NodeID {
 	return chosen
 }
 
-func (t *Tracker) tellAbroad(region hlc.Region, most int) {
+// chooseAbroad returns the nodes of another region that this one may tell.
+func (t *Tracker) chooseAbroad(region hlc.Region) []topology.NodeID {
 	var there []topology.NodeID
 	for _, id := range t.peers.Neighbours() {
 		if t.cluster.Nodes[id].Region == region {
 			there = append(there, id)
 		}
 	}
-	chosen := t.choose(there)
-	for _, id := range chosen[:min(most, len(chosen))] {
-		t.tell(id, false)
-	}
+	return t.choose(there)
 }
 
 func (t *Tracker) tell(to topology.NodeID, withShards bool) {
