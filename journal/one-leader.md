@@ -37,7 +37,7 @@ Six shards do not only mean six logs. They also meant three leaders, each with r
 - A round's entries reach the log store together. An idle store used to commit the first log's alone, and the rest waited for two syncs.
 - A frame within the region that has nothing urgent waits for the next round's (`peers.Spacing`).
 - News of the frontier goes abroad by three links with no machine in common, and not by nine. The refresh, five times a second, still uses all.
-  We first used one link, as the figures below did. A strong write then timed out beside one machine that lagged, in three simulated runs of eight.
+  We first used one link, as the figures below did. But one slow machine at either end would then delay all of a region's strong writes.
 - A loop that is busy more than half of the time naps, and is not woken ([threads](threads.md)).
 
 The order of leaders is worked out from the map, and is not stored in it. We first changed the rosters themselves. But a founding map is

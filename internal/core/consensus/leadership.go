@@ -202,6 +202,10 @@ func (g *Group) handOver() {
 	// A leader's vote cannot be moved, and a leaver soon has none in the shard's other log. If it led on for want of
 	// a member that is well, the move would never end, and nobody would be fit to serve strong requests.
 	if successor == 0 && g.Leaving() {
+		// A leaver whose only neighbour lags takes itself for the slow one, until the newcomer has answered it.
+		if g.Clock.Since(g.movingSince) < patience && !g.Retiring {
+			return
+		}
 		if successor = g.successor(candidates, peers.Unwell); successor != 0 && g.leadsInPlaceOf(g.self, machineOf(successor)) {
 			m.leading.staysUntil = g.Clock.Elapsed() + Hiccup
 			return
