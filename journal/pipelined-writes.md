@@ -71,6 +71,9 @@ With random keys, a pipeline of `SET`s still did a fifth of what Valkey does. Tw
 earlier, and a bare read that asked the other follower missed it. So with braids a confirmation waits for the leader's answer. The price is that bare reads
 wait out an election. A pipeline at a follower is also forwarded, so a leader that dies leaves it `UNKNOWN`, where the follower used to send it again.
 
+**What a test on real processes found.** With no fault, 49 of 7,120 writes got `UNKNOWN` when several regions gave the same keys lifetimes of 30 ms. The round revealed
+such a write just ahead of the braid, and its expiry took a stamp that the plan had given away. No order was broken. A braid now ends at a key that is about to be revealed.
+
 Writes a second from `valkey-benchmark -t set -r 100000 -d 300` at one node of nine, on a quiet Xeon of 32 cores, with one leader for each region's shards:
 
 | | 29dfb6d9 | braids |

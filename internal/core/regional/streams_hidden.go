@@ -31,6 +31,21 @@ func (s *streams) hidesAny(frontier hlc.Vector) (hides bool) {
 	return hides
 }
 
+// AboutToChange returns the keys of the hidden writes that past would reveal, or false if there are many.
+func (s *streams) AboutToChange(past hlc.Vector) (keys map[string]bool, few bool) {
+	const mostExamined = 2048
+	keys = map[string]bool{}
+	examined := 0
+	for _, origin := range s.region.Others() {
+		s.eachHidden(origin, past, func(written []byte) bool {
+			keys[string(written)] = true
+			examined++
+			return examined <= mostExamined
+		})
+	}
+	return keys, examined <= mostExamined
+}
+
 // hidesNoWriteTo reports whether it is sure that past would reveal no other region's write to a key.
 func (s *streams) hidesNoWriteTo(key []byte, past hlc.Vector) bool {
 	const mostExamined = 256

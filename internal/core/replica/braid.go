@@ -54,6 +54,8 @@ type loom struct {
 	term    uint64
 	// clock is no earlier than the stamp of any write that is ahead in the log.
 	clock hlc.Timestamp
+	// changing has the keys that other regions' writes will change first. Those may bring a deadline that is due.
+	changing map[string]bool
 	// proposed means that the round's strands entered the log with the round.
 	proposed bool
 }
@@ -167,7 +169,11 @@ func (b *Braider) setLooms(held []*Replica, calls []*Call) {
 	for _, c := range calls {
 		b.abroad = b.abroad.Join(c.Past.Vector.Without(b.Region))
 	}
-	b.looms = slices.DeleteFunc(b.looms, func(l *loom) bool { return !l.replica.Received(b.abroad) })
+	b.looms = slices.DeleteFunc(b.looms, func(l *loom) bool {
+		var few bool
+		l.changing, few = l.replica.regional.AboutToChange(b.abroad)
+		return !few || !l.replica.Received(b.abroad)
+	})
 	for _, l := range b.looms {
 		l.clock = max(latest, b.abroad.Latest())
 	}
@@ -229,7 +235,7 @@ func (l *loom) admits(c *Call, link *command.Request, stamp hlc.Timestamp) bool 
 	if !link.NeedsPast() || r.Clock.Elapsed() >= c.Deadline || r.lacksRoom(c) || r.congested(c) {
 		return false
 	}
-	if r.unregained(link) != nil || r.heardWhileStarting(c) != 0 {
+	if r.unregained(link) != nil || r.heardWhileStarting(c) != 0 || l.changing[string(link.Key)] {
 		return false
 	}
 	if !r.regional.Table().Knows(link.Key) {

@@ -147,3 +147,27 @@ func TestABareReadWaitsForAStrandThatOnlyItsLeaderHas(t *testing.T) {
 		s.expect(string(bare.Reply) == "$1\r\n1\r\n", "the first write was read as %q, %v", bare.Reply, bare.Error)
 	})
 }
+
+// Each of the other region's writes is due by the time that it shows, so a write to its key must first mark it.
+func TestABraidLeavesOutAKeyThatIsAboutToExpire(t *testing.T) {
+	stageWith(t, 2, withBraids, func(s scene) {
+		s.Sleep(5 * time.Second)
+		brief := s.keyIn(braidedShards[0], "brief")
+		until := s.Now() + 2*time.Second
+		s.Together(4, func(role int) {
+			for s.Now() < until {
+				if role == 0 {
+					s.raw(s.in(eu)[0], causal, "SET", brief, "1", "PX", "5")
+					s.Sleep(s.Between(20*time.Millisecond, 60*time.Millisecond))
+					continue
+				}
+				request := chainOf(s.keyIn(braidedShards[1], "before"), brief, s.keyIn(braidedShards[2], "after"))
+				response := s.in(us)[role-1].Call(&request)
+				for _, answer := range append([]command.Response{response}, response.Chain...) {
+					s.expect(answer.Error == nil, "a write got %v", answer.Error)
+				}
+			}
+		})
+		s.expect(s.counter(us, writesInBraids) > 0, "no writes were braided")
+	})
+}
