@@ -12,7 +12,7 @@ The bad seconds were the same ones in each run, although the interval between ch
 | Sorting and writing took a processor and the disk in one piece. | They rest for 1 ms after each 0.25 ms. That ends after a second, or a quarter of the time since the last checkpoint, or once anything but a checkpoint waits behind. |
 | A hot row was in the batch once for each change, and the sort compared. | A row of the same size is overwritten in place, and the sort is by radix. `BenchmarkSettle` took 74 to 86 ms against 87 to 91, on a crowded machine. |
 
-An overwritten row still counts as unsaved. The prototype did not count it, but the budget for applying entries goes by that figure, and a flood on one key would have escaped it.
+The table of hot rows [has since been removed](request-cost.md). An overwritten row still counts as unsaved. The prototype did not count it, but the budget for applying entries goes by that figure, and a flood on one key would have escaped it.
 
 [Pacing checkpoints](write-tail.md) had shown nothing before. That was tried while they all still came at once.
 

@@ -20,6 +20,7 @@ Each cell is nanoseconds on one replica, before and after. "Saved" is sorting a 
 | 3. An entry's size in the index, so that all its lines are fetched at once. Scans that allocate nothing. Replaced rows marked in the sort. | 4,064 to 3,975 | 2,425 to 2,379 | 1,366 to 1,175 | 742 to 582 |
 | 4. Untouched elements copied together, values read from their rows, and a sort that loads seven bytes at once | 4,806 to 4,653 | 2,913 to 2,831 | 1,341 to 1,257 | 980 to 638 |
 | 4, with hashes of 400 fields | 11,542 to 9,057 | 9,739 to 7,117 | 8,523 to 5,977 | 744 to 558 |
+| 5. No pass over a small collection's elements to find none to shed, with hashes of 400 fields | 10,090 to 9,324 | 8,007 to 7,342 | the same | |
 
 The parts of one row were not timed apart.
 
@@ -34,6 +35,43 @@ for filters, whose mistakes cause reads. Nobody can tell where the index keeps a
 **Nothing else changed.** Changes 1 to 3 gave the simulator's digest for 60 seeds as before. That check caught one slip. A note of the first hidden write
 spared each local write a search of two queues, but those searches were what kept a long backlog's chunk in memory. The note now counts only for recent chunks.
 Change 4 makes a cached element two bytes larger, which moves evictions. With that given to both sides, 16 digests were equal.
+
+## On nine nodes
+
+Microseconds a request over all nine, from one profile each of `bench --rate 700000 --items 100000 --users 100000` for 4 s. The second
+also has other changes of the same day, among them one leader for a region, and one reading of the clock for a pipeline's reads.
+
+| | before | after |
+| --- | ---: | ---: |
+| showing other regions' writes | 3.02 | 1.67 |
+| applying the regional log's commands | 2.38 | 1.67 |
+| applying the strong log's | 0.85 | 0.54 |
+| the rest of applying: answering, and readying keys | 0.41 | 0.58 |
+| **all of applying** | **6.66** | **4.46** |
+| reading the cache | 2.88 | 2.11 |
+| starting requests in the lane | 0.79 | 0.81 |
+| looking ahead, the sweep, and listing receipts | 0.81 | 0.44 |
+| writing checkpoints, outside the lane | 1.79 | **2.03** |
+| **together** | **12.9** | **9.9** |
+
+That is a quarter less, and the aim was a third to a half. With changes 1 to 3 alone, a causal write's median at that rate fell from 20 ms to 7.3, and its p99 from 62 to 29.
+
+| mix, one run of 6 or 7 s each | write p99 before | after |
+| --- | ---: | ---: |
+| 120,000 a second with `--items 20000 --users 10000 --listing-bytes 4096,32768 --cart-lines 40 --thread-entries 50 --message-bytes 300,2048 --mix cart-clear=0` | 22 ms | 7.2 ms |
+| 200,000 with `--items 50000 --users 50000 --once --mix listing=20,view=16,cart-change=7,edit=6` | 31 ms | **664 ms** |
+
+The second had 16 to 28 ms for four seconds. Then the logs' commits and the checkpoints slowed on all nine nodes at once, with the lanes half idle, and 0.9% of requests
+were refused. An earlier run did the same. That looks like the one shared disk running out of its burst, but it was not proved. **This mix does not hold at 200,000.**
+
+## What stands in the way
+
+- **The profile is flatter than before.** Reading a number is 1.1% of all CPU within applying, and nothing else but `memmove` passes 0.7%.
+- **A write to a collection** takes about 4 µs on each replica, and is now over half of showing other regions' writes. A value with a deadline is not spliced either.
+- **Checkpoints** are 9% of all CPU, and over half of that is the store's encoding and compression.
+- **A read** waits for memory twice. To overlap those waits, the server would have to parse a whole pipeline before it answers any of it.
+- **Ids** are rows in key order, so each checkpoint's overlap all the others'. At 60,000 a second they come to 5 MB a second on each node, before compaction.
+- **A hash of over 1,024 fields** is not cached whole, so reading all of it goes to the store. That was the worst traffic that was tried, after the ids.
 
 ## Writes with ids
 
@@ -55,4 +93,6 @@ then have waited for the disk, with their whole log behind them. That is by arit
   appended to, and on code, and many stalls are copies of a vector or a cell that was just written a word at a time.
 - **The table of hot rows**, which [kept a hot row once in a checkpoint](checkpoints.md), took an eighth of a write's time in the lane, to save
   about 170 ns of sorting in the background. It is gone. The bound on memory is the same, since overwritten rows already counted.
+- **Readying a local write's key just before it is applied,** and not as it enters the log, saved 0.75% of all CPU and cost 0.68%.
+  It stays because the write need no longer be decoded twice, but it is no gain by itself.
 - **Rejected by reasoning:** taking changed rows from the cache when a checkpoint begins. It saves a copy at each write, but would stall the lane for several milliseconds.

@@ -39,16 +39,13 @@ func (r *recent) add(hashed uint64, checksum uint32, rowKey, reply []byte) {
 
 func (r recent) find(hashed uint64, rowKey []byte) (reply []byte, found bool) {
 	for _, page := range slices.Backward(r) {
-		if !slices.Contains(page.hashes, hashed) {
-			continue
-		}
-		for row := range page.rows.Changes() {
-			if bytes.Equal(row.Key, rowKey) {
-				reply, found = bytes.Clone(row.Value), true // unless a later row replaces it
+		for index, held := range slices.Backward(page.hashes) { // a later row replaces an earlier
+			if held != hashed {
+				continue
 			}
-		}
-		if found {
-			return reply, true
+			if row := page.rows.At(page.places[index]); bytes.Equal(row.Key, rowKey) {
+				return bytes.Clone(row.Value), true
+			}
 		}
 	}
 	return nil, false
