@@ -15,7 +15,7 @@ type tuning struct {
 	leastPieceBytes, mostPieceBytes int64
 	// A smaller file is not added to a base, even if it follows it.
 	leastAppendedBytes int64
-	// Less waste than leastWasteBytes is never worth a merge at once.
+	// Less garbage than leastWasteBytes is never worth a merge at once.
 	leastWasteBytes int64
 	// patience is how long muchWaste waits.
 	patience time.Duration
@@ -31,8 +31,8 @@ var usualTuning = tuning{
 // A table's waste is its garbage, or all that lies above its base if that is more. To merge the whole table frees
 // that, and costs what is left. So the smaller the waste's share, the longer the store waits.
 const (
-	// This much is freed at once, for half a byte written for each.
-	mostlyWaste = 2.0 / 3
+	// This much garbage is freed at once, for half a byte written for each. A table that has only grown can wait.
+	mostlyGarbage = 2.0 / 3
 	// This much costs four bytes for each, and waits for tuning.patience. That is nothing to a large table,
 	// and spares a small and busy one from being rewritten every few checkpoints.
 	muchWaste = 1.0 / 5
@@ -227,7 +227,7 @@ func (p *planner) wholeDue(t *table, purges uint64, now time.Time) (share float6
 		return share, true
 	case p.diskFull:
 		return share, own.garbageBytes >= max(p.leastWasteBytes/4, int64(someGarbage*float64(total)))
-	case share >= mostlyWaste && waste >= p.leastWasteBytes:
+	case own.garbageBytes >= max(p.leastWasteBytes, int64(mostlyGarbage*float64(total))):
 		return share, true
 	}
 	return share, (share >= muchWaste || fragmented) && now.Sub(own.wastefulSince) >= p.patience
