@@ -18,3 +18,75 @@ writes, but not both. A prototype of sorted runs wrote 7.6 and fetched in about 
 | How does a 50 GB base merge? | In steps. Each moves a prefix of the inputs to the output, and is a state like any other. | One long merge needs twice the room, is lost at a restart, and holds up the tiers. |
 | How does a folder convert? | Writes go to runs at once, and Pebble counts as the oldest run until one sweep has passed. | Switching table by table needs a list of Pebble's tables, and a way to catch the writes made during each copy. |
 | How much is garbage? | 64 sampled rows are looked up in the newer runs. | The size of the upper runs misses deletions, where a small row replaces a large one. |
+
+## Pebble's own `sstable` lost
+
+Both wrote and read the same 126 MB of the shop's rows, twice each, on a crowded Xeon. The files of `sstable` went through the kernel's cache.
+
+| | CPU ms a MB, writing | reading | reads of the file for a search |
+| --- | --- | --- | --- |
+| `sstable`, blocks of rows | 4.4 to 4.6 | 0.9 to 1.0 | 3 |
+| `sstable`, columnar | 5.9 to 6.0 | 0.9 to 1.0 | 3 |
+| ours | 2.3 to 2.5 | 0.7 to 0.8 | 1 |
+
+The last column decided it. A reader's cache is set through a type that is internal to Pebble, so from outside each search reads the index again.
+We do use Pebble's Bloom filter and file system, S2, XXH64 and CRC-32C.
+
+## What it gained
+
+**The scale model** is one table of a 1.5 TB node, with the table and its checkpoints both divided by 66. It runs from one merge of the base to the end
+of the next, on the crowded Xeon's real disk: `go test ./internal/storage/disk/runs -run none -bench ScaleModel -benchtime 1x`.
+Pebble's row is from the earlier model, which kept its files in memory and so paid for no system calls when writing.
+
+| | written for each | CPU ms a MB | most space | memory | reads a fetch | CPU µs a fetch |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pebble, tuned for reads; for writes | 20.4; 12.1 | 152; 121 | 1.13; 1.31 | 2% | 1.25; 1.7 | 58; 82 |
+| runs, with a second search for the elements | 7.4 | 49 | 1.25 | 0.59% | 1.27 | 26 |
+| **runs, with one pass** | 7.4 | 51 | 1.25 | 0.59% | 1.16 | 28 |
+
+Each row is one run. The single pass saved reads, but no CPU that this machine's noise would show.
+
+**A real node** had three cores of a quiet EPYC, 2.7 GB of data, and 48 MiB for keys (`test/large serve --items 1500000 --cache-mib 48 --page-mib 32`).
+Both stores read directly and asynchronously. They alternated for three runs of 20 s, after 80 s of light load in which Pebble came down to 3 sublevels.
+
+| at 22,000 requests a second | cores | causal read p99, ms | causal write p99 | MiB/s written | held |
+| --- | --- | --- | --- | --- | --- |
+| Pebble | 2.51, 2.67, 2.75 | 12, 19, 31 | 18, 27, 50 | 15.5 to 18.4 | 0 of 3 |
+| runs | 1.99, 2.05, 2.02 | 5.6, 6.0, 6.0 | 8.9, 10.1, 9.1 | 23 to 27 | 1 of 3 |
+
+No request failed, and no answer was wrong. Runs wrote more here. Each trial began with a restart, and Pebble puts off its compactions until it has been
+searched for 30 s. Once it was compacting, at 6,000 a second, it wrote 15.7 MiB/s against 4.3. The aim was 1.6 cores for ten minutes, and that is **missed**.
+
+**At 44,000** one run on that data had 64 failures and a read p99 of 189 ms. A later one, with the single pass, on 1.7 GB and 32 MiB, had none, with p99s
+of 36 and 137 ms on 2.54 cores. Fetches took 35% of the CPU there, and over a third of that was the system's read. The one lane took 34%, which is nearly a
+whole core. We guessed that a second lane would help. It did not: 2.87 cores, and 103 and 205 ms. Merges took 3%, so they are no longer what to work on.
+
+**`shop` in memory,** on nine nodes at 400,000 a second, in three alternating runs of 20 s straight after the load, on the EPYC:
+
+| | requests per CPU-second | causal write p99, ms | GiB written, with the load |
+| --- | --- | --- | --- |
+| Pebble | 27,260, 28,304, 27,774 | 14.0, 10.6, 11.9 | 13.2 to 13.3 |
+| runs | 27,421, 27,542, 27,560 | 14.3, 13.6, 14.1 | 15.5 to 15.7 |
+
+So CPU was level, but the write tail was about 2 ms worse. The extra writing matched one rule, by which a table whose upper runs were twice its base
+was merged at once. That frees nothing after a load, so now only measured garbage hurries a merge. That change has not been timed.
+
+**Other reads** of the same 400 MB, with 16 MiB of cache and 20 checkpoints on top that Pebble had not compacted (`-bench BesidePebble`, one run, the Xeon):
+
+| CPU µs | whole table | 8,000 rows | 100 rows | an absent key | a member of a wide set | 20 members backwards |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pebble | 1,737,000 | 12,600 | 1,140 | 133 | 96 | 77 |
+| runs | 476,000 | 4,070 | 576 | 2.6 | 48 | 86 |
+
+## What the tests found
+
+Of 14 faults that were put in on purpose, the tests caught 13. The survivor, a conversion that ignores a span deleted during its step, now has a script.
+Reading the callers found two costs that no test showed. A scan of keys sought past every cart, which is a search of every run. And a backup's view
+kept the files of all tables, so that merges would have doubled the store. Views now keep only their own shard's.
+
+## What is left
+
+- Refills, moves and backups still send rows. A file has no table prefix and carries its own summary, so it could be sent as it is.
+- Merges are paced by the rate of writes, and do not give way to late commits of the log as Pebble's compactions do.
+- A damaged table costs a restart of the process, since a read has no way to fail.
+- Indexes and filters are on Go's heap, and no store of over a few gigabytes has been run.
