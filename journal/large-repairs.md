@@ -32,7 +32,7 @@ To call a machine dead costs a copy of all that it has. So unless `dead_after` i
 ## Turns
 
 A plain queue would put a strong log of a few kilobytes behind 50 GB, and slow every small cluster's recovery. To freeze every source and let most wait would pin their logs and rows.
-So each download starts at once, and at 4 MiB it either gets one of four turns or is given up. We first counted eight pages, but a page ends with a whole row, and a backlog's rows can be far larger.
+So each download starts at once, and at 4 MiB it either gets one of six turns or is given up. We first counted eight pages, but a page ends with a whole row, and a backlog's rows can be far larger.
 
 A member that waits is silent, as one that copies is. To wait whenever there is a leader would have been a livelock: a leader that needs the member steps down, is elected again, and
 offers the snapshot again. So it waits only while the others' answers show a majority without it.
@@ -40,7 +40,7 @@ offers the snapshot again. So it waits only while the others' answers show a maj
 ## Resuming
 
 A receiver that restarts goes on from a bookmark in its last write. A source that restarts has lost its view, and rows of two moments cannot be mixed, since applying an entry twice
-is not harmless. Comparing digests of pages would save nothing: ids are scattered, so within minutes every page has changed. With turns, such a break costs at most four shards.
+is not harmless. Comparing digests of pages would save nothing: ids are scattered, so within minutes every page has changed. With turns, such a break costs at most six shards.
 Only immutable files can do better.
 
 **A mistake.** The bookmark was first in the same batch as its rows. Every file of rows then reached to the generation's end and overlapped the last, and Pebble merged them all.

@@ -142,7 +142,7 @@ func DefaultLimits() Limits {
 		DeadAfter:          10 * time.Minute,
 		TombstoneGrace:     5 * time.Second,
 		ArchiveBytes:       1 << 30,
-		DownloadsAtOnce:    4,
+		DownloadsAtOnce:    6,
 	}
 }
 
