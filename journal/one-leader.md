@@ -88,7 +88,19 @@ the thread had lost its processor.
 Two and three lanes on nine nodes and 32 cores answered more than one at 800,000, but did not lower the tail at 600,000: 19 ms against 21 on the Xeon, and, with two, 33 against 34 on the
 EPYC. Threads then waited 16 s a second for processors.
 
+Later, at 520,000 on a busy EPYC host, with only one to nine quiet seconds for each row, none of these moved a write's p99 clearly from 17 to 22 ms:
+
+| tried | what did change |
+| --- | --- |
+| rounds of 1.3 ms; of 3 ms | 3 ms saved 0.9 of 16 cores, and added up to 1 ms to the median |
+| strong rounds of 4 ms; of 16 | a strong write's p50 was 5 to 11 ms lower; 23 to 37 higher |
+| the strong logs led by a region's last node, and not by its first | the busiest lane fell from 90% to 88%, and from 57% to 51% at 20,000 |
+| the crowded tempo at 20,000 | 6.5 cores for 7.5, but writes took 0.5 ms longer and strong ones 13 |
+
 ## What is left
 
 An entry still costs each member about 38 µs on the Xeon, most of it in cache misses, and each shard commits the other regions' closed time 200
 times a second whether or not it has writes. Only shared logs would end those.
+
+At 520,000 on the EPYC the leaders' lanes are 90% busy, and a write passes through such a lane four times. That is what stands in the way of 600,000 there.
+At 20,000, most of the cost is frames, syncs and wake-ups for rounds that carry one write or none, and only slower writes would save them.

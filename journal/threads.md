@@ -31,5 +31,8 @@ A loop naps while it is busy more than half of the time (`reactor.pace`). A time
 what pinning does, costs no CPU, and needs no knowledge of who else is on the machine. Pinning would gain up to 0.8 ms more, but two nodes
 that chose the same processors would lose far more than that.
 
+At 20,000 requests a second, waiting in the kernel saved 7% of the CPU (7.0 and 6.8 cores, against 7.5 and 7.4). It stays out, since an earlier trial found that it
+doubles the p99 on crowded cores, and a node cannot tell whether its cores are crowded.
+
 Huge pages for Go's heap saved 3 to 6% of the CPU in single runs on both machines. We left them out: on these virtual machines the first touch
 of a huge page has taken a third of a second, and a collapse holds the process's memory map meanwhile.
