@@ -23,7 +23,7 @@ A model that only let simulated mementos outlast a reboot had suggested that lit
 | A member whose disk has hung promises from memory. After a reboot it would have proof and no promise, and could go on alone beside a slot that had been filled | A member with a row promises only on disk, and says so, so that no bootstrap counts on it |
 | A forfeited proof must be gone before a join or a prepare erases the sign of the machine's successor | Both wait for the row |
 | A process that ignores the row leaves it stale: one without the declaration, or one of the last release | The first deletes it. It is not written before version 5 |
-| The wrong volume is attached for a while, votes in the strong logs, and the right one returns with its row | A declared machine takes a new life on an empty or older disk, so the others refute the first as they do an earlier host |
+| The wrong volume is attached for a while, votes in the strong logs, and the right one returns with its row | A declared machine takes a new life on an empty or older disk, so the others refute the first as they do an earlier host. An independent test showed that a copy which the memento proves needs one too |
 | A process that was resumed from a snapshot of memory blanks its mementos, which now looks like a mere reboot | It marks them void |
 
 The row also names the host, and the inode and birth time of the log's folder. So the likeliest false declaration, a folder that is restored with `cp` or `tar`, does no harm.

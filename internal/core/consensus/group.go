@@ -307,7 +307,7 @@ func Open(host *Host, config Config) (*Group, error) {
 	g.findChanges()
 	g.loadMemento()
 	g.disk, g.durable = g.examineDisk(), g.log.Last()
-	if g.LocalDisk != 0 && g.disk == recovery.Behind {
+	if g.kept.onAnotherDisk() {
 		g.memento.life = 0 // see local_disk.go
 	}
 	if len(config.Roster) > 0 { // a leftover is only read

@@ -17,7 +17,7 @@ import (
 //   - A member with such a row gives no promise from memory, as one whose disk has hung otherwise may.
 //   - It names the host and the folder, so a disk that is moved or copied proves nothing.
 //   - A process without the declaration deletes it. Nor is it written before version 5, while an earlier release could still run.
-//   - A member takes a new life when it finds itself on an empty or older disk. If the first disk returns with its row, the
+//   - A member takes a new life when it finds itself on an empty or older disk, or on a copy. If the first disk returns with its row, the
 //     others then refute that as they do an earlier host's proof.
 
 // DiskID names a folder on a host's local disk. It is zero for a disk that has not been declared.
@@ -57,6 +57,12 @@ func (k *keptMemento) open() (kept memento, valid bool) {
 		kept.stored = g.log.Last()
 	}
 	return kept, k.latest.disk == g.LocalDisk
+}
+
+// onAnotherDisk reports, as the member opens, whether its life may have left a row on a disk that is not this one.
+func (k *keptMemento) onAnotherDisk() bool {
+	g := k.group
+	return g.LocalDisk != 0 && (g.disk == recovery.Behind || k.exists && k.latest.disk != g.LocalDisk)
 }
 
 func (k *keptMemento) wanted() (row keptRow, exists bool) {

@@ -131,14 +131,22 @@ func TestAMachineOnALocalDiskLosesItsProofInALongPause(t *testing.T) {
 	})
 }
 
-// The machine runs on an empty disk for a while, with no reboot, and takes a write that only the keeper shares.
-// Its first disk then comes back with its row, beside a member that lacks the write.
 func TestALocalDiskThatReturnsAfterAnotherHasVotedProvesNothing(t *testing.T) {
+	t.Parallel()
+	t.Run("an empty one", func(t *testing.T) { stageReturnAfterAnotherDisk(t, emptyDisks) })
+	t.Run("a copy", func(t *testing.T) { stageReturnAfterAnotherDisk(t, (*world.Machine).Backup) })
+}
+
+// The machine runs on another disk for a while, with no reboot, and takes a write that only the keeper shares.
+// Its first disk then comes back with its row, beside a member that lacks the write.
+func stageReturnAfterAnotherDisk(t *testing.T, supply diskSupply) {
 	stageWith(t, 3, onLocalDisks, func(s scene) {
 		s.Sleep(2 * time.Second)
 		keeper, swapped, laggard := s.cast(us)
 		swapped.Kill()
+		other := supply(swapped)
 		putBack := swapped.DetachDisk()
+		swapped.ReplaceDisk(other)
 		swapped.Start()
 		s.awaitHealthy("stuck: a node does not become ready")
 		heal := s.isolate(s.in(us)...)

@@ -101,7 +101,7 @@ func (p Poll) withBehind(wentBack func(*Member) bool) Poll {
 // lacksCommittedEntry leaves out a member that has an excuse: it is known to be behind, or has missed a founding, or is in the middle of one.
 // A founding may itself have given the entry up, and its proposer applies its log before anyone else has that.
 func (p Poll) lacksCommittedEntry(m *Member) bool {
-	if !m.Present || m.Disk == Behind || m.idleSincePromise() || !p.Register.Knows(m.Answer) {
+	if !m.Present || m.Disk == Behind || p.refutes(m) || m.idleSincePromise() || !p.Register.Knows(m.Answer) {
 		return false
 	}
 	if m.Check.Lacks && m.led() == m.History.Founding() {

@@ -61,11 +61,17 @@ func TestALogGivesItsEvidenceWithoutAllItsMembers(t *testing.T) {
 
 // The first has been put back in the place of its successor, with which the third committed what the second lacks.
 func TestALaggardIsNotBlamedForWhatAnEarlierHostLacks(t *testing.T) {
-	poll := pollOf("rebooted witness lacking, rebooted witness lacking, rebooted witness ahead")
-	third := poll.Members[2]
-	third.History.Hosts = third.History.Hosts.With(Hosts{{0, 1}})
-	if decision := Decide(poll); decision.Action != Bootstrap {
-		t.Error(describe(decision))
+	for _, earlierHost := range []string{"rebooted", "proven"} {
+		poll := pollOf(earlierHost + " red witness lacking, rebooted red witness lacking, rebooted red witness ahead")
+		for _, m := range poll.Members {
+			m.History.Led = m.History.Founding()
+		}
+		third := poll.Members[2]
+		third.History.Hosts = third.History.Hosts.With(Hosts{{0, 1}})
+		third.History.Lives = WithLives(third.History.Lives, []uint64{NewID(0, 1<<20)})
+		if decision := Decide(poll); decision.Action != Bootstrap {
+			t.Errorf("%s: %s", earlierHost, describe(decision))
+		}
 	}
 }
 

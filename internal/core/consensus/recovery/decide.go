@@ -194,11 +194,7 @@ func (p Poll) withoutStaleProofs() Poll {
 		slices.ContainsFunc(possibleLoneVoters(sound), p.forgot)
 	members := slices.Clone(p.Members)
 	for index, m := range p.Members {
-		// A disk that may have gone back is still a witness of what it has seen, unless it is of an unrelated history.
-		replaced := m.Disk == Proven && slices.ContainsFunc(p.Members, func(other *Member) bool {
-			related := other.Present && slices.Contains(other.History.Foundings, m.History.Founding())
-			return (isSound(other) || related) && other.Refutes(m.Life, m.Last)
-		})
+		replaced := p.refutes(m)
 		if replaced || m.copiesLoneVoter() || p.missedLoneVoter(m) || (leftBehind && isSound(m)) {
 			m = new(*m)
 			m.overruled = m.Disk != Behind && !replaced
@@ -208,6 +204,15 @@ func (p Poll) withoutStaleProofs() Poll {
 	}
 	p.Members = members
 	return p
+}
+
+// refutes reports whether a proven member's name has since voted on another machine.
+// A disk that may have gone back is still a witness of what it has seen, unless it is of an unrelated history.
+func (p Poll) refutes(m *Member) bool {
+	return m.Disk == Proven && slices.ContainsFunc(p.Members, func(other *Member) bool {
+		related := other.Present && slices.Contains(other.History.Foundings, m.History.Founding())
+		return (isSound(other) || related) && other.Refutes(m.Life, m.Last)
+	})
 }
 
 func (p Poll) those(wanted func(*Member) bool) []*Member {
