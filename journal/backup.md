@@ -57,3 +57,21 @@ Reading the reservations before the sync would have mended that one step, and a 
 renews each session every ten seconds, beside its work. It sends a `LOOKUP` of no names, which nodes of 18d0064d take as a renewal too, once they have frozen the shard.
 The price is that a tool which hangs on its own disk holds its copies until it is killed. A restore has no session that lapses: it asks for
 a step's time limit just before it sends the step.
+
+## Speed
+
+Nine nodes held the shop's data, whose cells average 180 bytes. All are single runs.
+
+| | 184 MiB, on the machine that we worked on | 0.7 to 1.1 GiB, on a quiet one of 32 cores |
+| --- | --- | --- |
+| backup, with a new connection for each page, and nothing read ahead | 94 MiB/s | 145 |
+| with connections kept, and a page read ahead | 247 | 243 |
+| with pages compressed side by side instead | | 244 |
+| restore, with two imports in flight for each node | 19 | 26 |
+| with eight, each to a node that holds its shard | 21 | 25, and the same with three lanes |
+
+One core compresses 113 MB/s, and side by side one shard's pages went at 484. That gained nothing with six shards, so something else bounds them: probably the nodes' one reader for each, and the first second's waits.
+
+**We guessed that a restore waited for its few imports, and were wrong.** A profile showed the home region's lane full, three quarters of it in applying the writes. Why three lanes gain nothing we did not find out.
+The aim of four times the speed is missed. It needs tables that are built outside the core and installed on all nine replicas by one entry, which the streams and every recovery would have to know of.
+The further imports in flight stay, since a large cluster would otherwise forward nearly every key. That gain is reasoned, not measured.

@@ -63,6 +63,26 @@ This has its own switch, `Limits.FileSnapshots`. The simulator's store has no fi
 The receiver cannot name a later page, since only the source knows where each ends. So a request says how many may follow it unasked. Pages share a connection with heartbeats, so the
 window grows by one page at a time, halves when the round trip lengthens, and closes at a repeat. A source sends at most 16 MiB ahead, for all its copies together.
 
+## What it measured
+
+Nine nodes on a quiet 32-core EPYC machine with one disk, 920 MiB of the shop's rows on each, and four turns. The two settings took turns, three times each. No answer was wrong, and no request failed.
+
+| | MiB/s with no load | beside 30,000 requests a second | worst weak p99 in the first second, ms | in later seconds |
+| --- | --- | --- | --- | --- |
+| off | 325, 338, 339 | 239, 315, 314 | 123, 30, 40 | 12 to 41 |
+| on | 115, 193, 159 | 191, 185, 141 | 24, 22, 42 | 12 to 21 |
+
+**So at this size the switch makes a refill slower, and misses the aim of 200 MiB/s.** Before each refill the p99 was 10 to 20 ms, so no run held, and we cannot say what a load that holds would leave.
+One download goes at about 65 MiB/s, and six shards in four turns are two waves, which explains the runs near 190. We raised the turns to six for that reason, and have not measured it.
+The slower runs are probably the pace, which gives way to a noisy disk even with no client. Its floor is now for the node, and was for each of six logs. We had guessed that the window would
+make one download faster, but within a region it seems to be bound by its one reader.
+
+A move to an empty node went at 108 MiB/s beside that load, with a p99 of 130 ms in one second, and at 86 beside 60,000 requests. Both are single runs, of 4 KiB values.
+A node that had missed 100,000 writes of 4 KiB in two shards was ready in 7.7 s, with no snapshot. No absence of an hour was tried, and no shard of over 1 GB.
+The window between regions has been timed only in tests, where 300 pages take under 75 round trips.
+
+On a crowded machine, with 380 MiB of 4 KiB values in sorted runs, files came at 111 and 96 MiB/s, and rows at 96 and 170. That is too short and too noisy to rank them, and their CPU was not compared.
+
 ## The sweep of a whole table
 
 After two regions have lost writes, each publishes whatever the agreed table has and it lacks. The core read every strong key for that, from both tables. The checkpoints are now compared
