@@ -83,6 +83,8 @@ Writes a second from `valkey-benchmark -t set -r 100000 -d 300` at one node of n
 | 50 connections, pipelines of 100 | | 94,800 |
 | one connection, pipelines of 200 | | 40,500 |
 
+A later run, on 8c80af61, was slower both ways: 14,500 without braids, and 47,600 to 51,700 with them. The ratio is the same, and the cause was not found.
+
 The aim of 200,000 is missed. The leader's one lane is full, at about 11 µs a write: 42% applies writes, 17% plans them, which is mostly the first cache
 miss on each key, and the rest is logs, streams and frames.
 
