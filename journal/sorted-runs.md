@@ -43,8 +43,10 @@ Pebble's row is from the earlier model, which kept its files in memory and so pa
 | Pebble, tuned for reads; for writes | 20.4; 12.1 | 152; 121 | 1.13; 1.31 | 2% | 1.25; 1.7 | 58; 82 |
 | runs, with a second search for the elements | 7.4 | 49 | 1.25 | 0.59% | 1.27 | 26 |
 | **runs, with one pass** | 7.4 | 51 | 1.25 | 0.59% | 1.16 | 28 |
+| the same, merging 16 at once | 6.6 | 64 | 1.25 | 0.60% | 1.19 | 37 |
 
-Each row is one run. The single pass saved reads, but no CPU that this machine's noise would show.
+Each row is one run. The single pass saved reads, but no CPU that this machine's noise would show. The last run took over twice as long on a busier
+machine, so only its counts compare. Eight stays, since a scan opens every run.
 
 **A real node** had three cores of a quiet EPYC, 2.7 GB of data, and 48 MiB for keys (`test/large serve --items 1500000 --cache-mib 48 --page-mib 32`).
 Both stores read directly and asynchronously. They alternated for three runs of 20 s, after 80 s of light load in which Pebble came down to 3 sublevels.
@@ -71,6 +73,10 @@ whole core. We guessed that a second lane would help. It did not: 2.87 cores, an
 So CPU was level, but the write tail was about 2 ms worse. The extra writing matched one rule, by which a table whose upper runs were twice its base
 was merged at once. That frees nothing after a load, so now only measured garbage hurries a merge. That change has not been timed.
 
+**The store alone** grew to 4.4 GB at about 100 MB/s on four crowded cores (`test/large grow --gigabytes 4 --steady 40s`). Merges fell behind meanwhile, to ten
+overdue runs. We suspect that each of their reads waited for a busy core, but did not look. They then caught up within 20 s, beside 50,000 writes and 3,000 checked
+reads a second, on under one core.
+
 **Other reads** of the same 400 MB, with 16 MiB of cache and 20 checkpoints on top that Pebble had not compacted (`-bench BesidePebble`, one run, the Xeon):
 
 | CPU µs | whole table | 8,000 rows | 100 rows | an absent key | a member of a wide set | 20 members backwards |
@@ -86,7 +92,7 @@ kept the files of all tables, so that merges would have doubled the store. Views
 
 ## What is left
 
-- Refills, moves and backups still send rows. A file has no table prefix and carries its own summary, so it could be sent as it is.
+- Backups still read rows. A file has no table prefix and carries its own summary, so it could be copied as it is.
 - Merges are paced by the rate of writes, and do not give way to late commits of the log as Pebble's compactions do.
 - A damaged table costs a restart of the process, since a read has no way to fail.
 - Indexes and filters are on Go's heap, and no store of over a few gigabytes has been run.
