@@ -64,6 +64,14 @@ That is a quarter less, and the aim was a third to a half. With changes 1 to 3 a
 The second had 16 to 28 ms for four seconds. Then the logs' commits and the checkpoints slowed on all nine nodes at once, with the lanes half idle, and 0.9% of requests
 were refused. An earlier run did the same. That looks like the one shared disk running out of its burst, but it was not proved. **This mix does not hold at 200,000.**
 
+The same two mixes then ran for 10 s on the EPYC machine, alternating three times with 29dfb6d9. Its host withheld about twelve processors throughout,
+so nothing held and the figures only compare the two. No answer was wrong. Two of the old program's runs of the large mix were cut off by a time limit.
+
+| | write p99 before, ms | after | written to the disk |
+| --- | --- | --- | --- |
+| ids | 1,253; 330; 762 | 204; 168; 138 | 3.2 to 3.5 GiB a run by either, or about 250 MiB a second |
+| large | 94 | 98; 67; 59 | 1.4 GiB |
+
 ## What stands in the way
 
 - **The profile is flatter than before.** Reading a number is 1.1% of all CPU within applying, and nothing else but `memmove` passes 0.7%.
