@@ -104,9 +104,17 @@ func TestAPrefetchedKeyNeedsNoWait(t *testing.T) {
 		s.overfillCaches()
 		s.Sleep(3 * time.Second)
 		client := s.visit(us)
+		var cold []int // which keys are evicted depends on when the checkpoints fell
+		client.machine.Visit(func(n *node.Node) {
+			for key := range 400 {
+				if !n.Replica(0).Regional().Table().Cached(fmt.Append(nil, "k", key)) {
+					cold = append(cold, key)
+				}
+			}
+		})
 		waits := func(prefetch bool, from int) uint64 {
 			before := s.counter(us, "reads from disk")
-			for key := from; key < from+keys; key++ {
+			for _, key := range cold[from : from+keys] {
 				request := parse(eventual, "GET", fmt.Sprint("k", key))
 				if prefetch {
 					client.machine.Visit(func(n *node.Node) { n.LaneFor(request.Key).Prefetch("", &request.Command) })
@@ -117,6 +125,6 @@ func TestAPrefetchedKeyNeedsNoWait(t *testing.T) {
 			return s.counter(us, "reads from disk") - before
 		}
 		without, with := waits(false, 0), waits(true, keys)
-		s.expect(without > keys/2 && with == 0, "%d reads waited without a prefetch, and %d with one", without, with)
+		s.expect(without == keys && with == 0, "%d reads waited without a prefetch, and %d with one", without, with)
 	})
 }
