@@ -70,6 +70,8 @@ earlier prototype, where one leader saved 4% of the CPU, and one sync and one li
 ## What it costs
 
 - The leader's lane is busier than its followers', 84% against about 67%, and it sets the limit.
+- A flood of writes to one region has such large rounds that their cost no longer counts, and the leader's extra work does. Loaders with 700-byte values got 70,000 and 84,000
+  writes a second, against 86,000 and 99,000 before (Xeon, single runs, with all the other changes of the same day).
 - When that machine dies, every shard of the region elects. When another dies, none does.
 - Many of the simulator's scripts part one shard from the others by cutting off its leader. With one leader they would test less, so scripts keep
   the leaders spread (`Limits.SpreadLeaders`), as larger regions have them. Half of the random seeds, and all tests of real clusters, run with one.

@@ -53,3 +53,6 @@ The cluster was healthy within 2.1 s of each flood's end, against 3.2. The gener
 **What is left.** The aim was a p99 under 100 ms, and only reads come near it. The nodes refuse just enough to keep up, so the cores stay full, and nine processes then wait for each other's
 turns on them. Writes lose a quarter of their best rate, which came from very large batches. The flood of one count gained nothing. It has one thread and one connection
 for each node, so the queue is probably in the generator, but that was not checked.
+
+A flood at first began after 250 ms of unread input on four connections. Six loaders that each sent 1,000 writes and waited for them were then refused 2,817 times, where the
+release before had refused none. It now takes a second. The floods above were measured with the shorter time.

@@ -17,5 +17,5 @@ test was wrong by the promises, and whether the new one is as strict. [T6](T6-ch
 
 | file | verdict |
 | --- | --- |
-| `sim/slow_commit_test.go` | Its limit of time assumed that no key is fetched twice, and failed three seeds of ten on unchanged code. It now counts the waits for the disk exactly. |
-| `sim/scene_test.go`, `shape.go` | Scripts keep their leaders spread, as before. Half of the random seeds have one leader. |
+| `sim/slow_commit_test.go` | Its limit of time assumed that no key is fetched twice, and failed three seeds of ten on unchanged code. It now counts the waits for the disk exactly, which is as strict for its purpose. Its limit of time is looser for the reads that fetch again. |
+| `sim/scene_test.go`, `shape.go` | Scripts keep their leaders spread, as before. Half of the random seeds have one leader. As strict, but scripts skip the default of a region of three unless `LEADERS=shared` is set. |

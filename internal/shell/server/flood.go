@@ -16,7 +16,8 @@ import (
 // flood takes several connections, and bare commands, whose order matters and which few clients repeat, always wait.
 const (
 	// A flood begins when floodConnections have each had input waiting for floodAfter without a break.
-	floodConnections, floodAfter = 4, 250 * time.Millisecond
+	// Loaders that send a large batch and wait for it stay under that.
+	floodConnections, floodAfter = 4, time.Second
 	// In a flood, a connection is refused once it has had input waiting for this long.
 	floodPatience = 30 * time.Millisecond
 	// A flood ends when fewer than floodConnections have been behind for this long.
