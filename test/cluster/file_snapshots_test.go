@@ -14,7 +14,7 @@ import (
 // It cannot be parallel, since the nodes inherit the variables.
 func TestAnEmptyNodeIsRefilledWithItsPeersFiles(t *testing.T) {
 	const keys = 60
-	for _, variable := range []string{host.RunsVariable, host.LargeRepairsVariable, host.FileSnapshotsVariable} {
+	for _, variable := range []string{host.LargeRepairsVariable, host.FileSnapshotsVariable} {
 		t.Setenv(variable, "1")
 	}
 	dir := t.TempDir()

@@ -5,19 +5,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/quayside/tidemark/internal/harness/dev"
-	"github.com/quayside/tidemark/internal/shell/host"
 )
 
-// It cannot be parallel, since the nodes inherit the variable.
-func TestAFolderConvertsToRunsAndABadBlockCostsOneTable(t *testing.T) {
+func TestABadBlockCostsOneTable(t *testing.T) {
+	t.Parallel()
 	const keys = 60
 	dir := t.TempDir()
-	writeAll := func(node dev.Node, from, to int) {
-		for number := from; number < to; number++ {
+	writeAll := func(node dev.Node) {
+		for number := range keys {
 			await(t, node.Addr, fmt.Sprintf("CAUSAL - SET item:%d value-%[1]d", number), "OK")
 		}
 	}
@@ -39,15 +37,9 @@ func TestAFolderConvertsToRunsAndABadBlockCostsOneTable(t *testing.T) {
 		})
 	}
 
-	t.Setenv(host.RunsVariable, "")
 	cluster := startDev(t, dir, 3)
-	writeAll(cluster.nodes()[0], 0, keys/2)
-	cluster.end(syscall.SIGTERM)
-
-	t.Setenv(host.RunsVariable, "1")
-	cluster = startDev(t, dir, 3)
 	victim := cluster.nodes()[0]
-	writeAll(victim, keys/2, keys)
+	writeAll(victim)
 	awaitRuns(victim, 6)
 	cluster.fault("kill " + victim.Name)
 	cluster.fault("start " + victim.Name)

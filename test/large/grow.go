@@ -18,6 +18,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/disk/runs"
 )
 
 // growth fills one node's state store, and then writes on at a steady rate.
@@ -26,9 +27,9 @@ type growth struct {
 	shardCount                       int
 	steadyFor, interval              time.Duration
 
-	folder string
-	store  *pebblestore.Store
-	writes atomic.Uint64
+	folder           string
+	store            *runs.Store
+	writes, searches atomic.Uint64
 }
 
 type growthSample struct {
@@ -60,14 +61,23 @@ func (g *growth) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer os.RemoveAll(g.folder)
-	g.store, err = pebblestore.Open(g.folder, pebblestore.Options{
-		Use: pebblestore.State, Family: replica.Family, CacheBytes: int(g.gigabytes * 1e9 / 100), OpenFiles: 15_000,
-		Logger: slog.New(slog.DiscardHandler), Complete: callAll, Fail: func(err error) { log.Fatal(err) },
+	logger, fail := slog.New(slog.DiscardHandler), func(err error) { log.Fatal(err) }
+	pebble, err := pebblestore.Open(g.folder, pebblestore.Options{
+		Use: pebblestore.State, Family: replica.Family, Logger: logger, Complete: callAll, Fail: fail,
+	})
+	if err != nil {
+		return err
+	}
+	g.store, err = runs.Open(g.folder, pebble, runs.Options{
+		Layout: replica.Layout, CacheBytes: int(g.gigabytes * 1e9 / 200), OpenFiles: 15_000, Logger: logger, Complete: callAll, Fail: fail,
 	})
 	if err != nil {
 		return err
 	}
 	defer g.store.Close()
+	for g.store.Convert(); !g.store.Converted(); {
+		time.Sleep(time.Millisecond)
+	}
 	shards := make([]*shard, g.shardCount)
 	for number := range shards {
 		shards[number], err = openShard(g.store, number)
@@ -112,7 +122,7 @@ type shardJob func(context.Context, *shard) error
 const itemsAtOnce = 64
 
 func (g *growth) fill(ctx context.Context, s *shard) error {
-	const mostSublevels = 48 // so that the store grows no faster than it is compacted
+	const mostSublevels = 32 // so that the store grows no faster than it is compacted
 	const steadyBytes = 2e9  // the room that the next phase needs
 	for float64(g.store.Shape().TableBytes) < g.gigabytes*1e9 && checkRoom(g.folder, reserveBytes+steadyBytes) == nil {
 		for g.store.Shape().Sublevels > mostSublevels && ctx.Err() == nil {
@@ -155,6 +165,7 @@ func (g *growth) search(ctx context.Context, s *shard) error {
 	searches := pacer{perSecond: g.searchRate / float64(g.shardCount)}
 	for range int(searches.perSecond * g.steadyFor.Seconds()) {
 		searches.wait()
+		g.searches.Add(1)
 		err := errors.Join(ctx.Err(), s.item(rand.N(s.items)).check())
 		if err != nil {
 			return err
@@ -173,7 +184,7 @@ func (g *growth) sample() growthSample {
 	var usage syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	cpu := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	return growthSample{g.store.Shape(), time.Now(), g.writes.Load(), g.store.Searches(), cpu}
+	return growthSample{g.store.Shape(), time.Now(), g.writes.Load(), g.searches.Load(), cpu}
 }
 
 func (g *growth) report(phase string, last growthSample) growthSample {

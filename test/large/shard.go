@@ -19,7 +19,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
-	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/disk/runs"
 	"github.com/quayside/tidemark/internal/storage/table"
 	"github.com/quayside/tidemark/internal/sys/tuning"
 )
@@ -34,7 +34,7 @@ const (
 // shard is one of a node's tables, without its logs. One goroutine writes to it. The table is opened as if it were
 // empty, so a write never searches the store. Searches are made apart from the writes, at a rate of their own.
 type shard struct {
-	store  *pebblestore.Store
+	store  *runs.Store
 	cache  *table.Cache
 	keys   *table.Table
 	stored table.Stored
@@ -53,7 +53,7 @@ var filler = sync.OnceValue(func() []byte {
 	return text
 })
 
-func openShard(store *pebblestore.Store, number int) (*shard, error) {
+func openShard(store *runs.Store, number int) (*shard, error) {
 	// This is where the first generation of a regional log keeps its keys.
 	prefix := consensus.Prefix(peers.Address{Shard: topology.ShardID(number), Channel: peers.RegionalLog})
 	prefix = append(prefix, "\x00\x00\x00\x00bt\x00k"...)

@@ -114,7 +114,7 @@ func (r *run) damagedFiles() {
 	r.manifestHole() // first, while a manifest's first record names no table
 	patterns := []string{
 		"log/MANIFEST-*", "log/*[13579].log", "log/[0-9]*.log",
-		"state/MANIFEST-*", "state/[0-9]*.sst", "state/[0-9]*.log",
+		"state/MANIFEST-*", "state/[0-9]*.sst", "state/[0-9]*.log", "state/runs/*.run",
 	}
 	r.round("the stores grow, and every process restarts", func() { r.fill("us", 10); r.bounce(r.names...) })
 	victims := shuffled(r, r.names)

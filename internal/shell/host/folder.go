@@ -80,10 +80,10 @@ func (h *host) openStores() (err error) {
 	return durable.MakePrivateFolder(stores)
 }
 
-func (h *host) openPebble(name string, use pebblestore.Use, family disk.Family, files int) (*pebblestore.Store, error) {
+func (h *host) openPebble(name string, use pebblestore.Use, family disk.Family, files, cacheBytes int) (*pebblestore.Store, error) {
 	options := pebblestore.Options{
 		Use: use, Family: family, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
-		CacheBytes: h.caches.blockBytes,
+		CacheBytes: cacheBytes,
 		OpenFiles:  files,
 		Fail:       func(err error) { h.fail(storeFailure{name, err}) },
 	}

@@ -39,6 +39,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/disk/runs"
 	"github.com/quayside/tidemark/internal/sys/durable"
 	"github.com/quayside/tidemark/internal/sys/hostid"
 	"github.com/quayside/tidemark/internal/sys/logqueue"
@@ -133,7 +134,7 @@ type host struct {
 	eraser    *eraser // nil if erasure is off
 	endpoint  *transport.Endpoint
 	log       *logstore.Store
-	state     stateKeeper
+	state     *runs.Store
 	diskFull  atomic.Bool
 	stuck     atomic.Bool               // the core has been stalled for some seconds
 	diskUsage atomic.Pointer[diskUsage] // the latest reading, since taking one can hang

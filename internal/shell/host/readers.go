@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/storage/disk/direct"
+	"github.com/quayside/tidemark/internal/storage/disk/runs"
 )
 
 // readerThreads decides when Go may run more threads, one for each of the state store's readers.
@@ -35,7 +36,7 @@ func (r *readerThreads) change(searches uint64) int {
 	return r.extra - before
 }
 
-func keepThreadsForReaders(state stateKeeper) {
+func keepThreadsForReaders(state *runs.Store) {
 	threads := readerThreads{searches: state.ThreadedReads()}
 	for range time.Tick(readerSampleInterval) {
 		change := threads.change(state.ThreadedReads())

@@ -12,45 +12,22 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
-	"github.com/quayside/tidemark/internal/storage/disk/purge"
 	"github.com/quayside/tidemark/internal/storage/disk/runs"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
-// RunsVariable, if it is 1, has a node convert its keys to sorted runs. A folder that has begun to convert stays so without it.
-//
-// That makes a fetch and a checkpoint several times cheaper in a store that is larger than memory. It is off because the
-// store is new. Turn it on for all once a tester has failed to break it. See journal/sorted-runs.md.
-const RunsVariable = "TIDEMARK_RUNS"
-
-// stateKeeper is the state store: Pebble alone, or sorted runs over it.
-type stateKeeper interface {
-	disk.Store
-	purge.Store
-	Copy(folder string) error
-	Close() error
-	Progress() (waiting bool, answers uint64)
-	QueuedBytes() int64
-	OutOfSpace() bool
-	Bytes() int64
-	SpanBytes(disk.Span) uint64
-	Shape() pebblestore.Shape
-	ThreadedReads() uint64
-	Reclaim()
-	CollectGarbage()
-}
-
-func (h *host) openState() (stateKeeper, error) {
+// openState gives most of the descriptors to whichever of Pebble and the runs has the keys now.
+// Until a folder has converted, Pebble also keeps all of the cache that it had.
+func (h *host) openState() (*runs.Store, error) {
 	path := h.inStores(stateStore)
-	wanted := os.Getenv(RunsVariable) == "1" || runs.Exists(path)
-	files := h.descriptors.stateFiles
-	if wanted {
-		h.caches.blockBytes /= 2
-		files = max(pebblestore.LeastOpenFiles, files/4)
+	pebbleFiles, pebbleBytes := h.descriptors.stateFiles*3/4, h.caches.blockBytes
+	if runs.Exists(path) || !pebblestore.Exists(path) {
+		pebbleFiles, pebbleBytes = h.descriptors.stateFiles/4, h.caches.blockBytes/2
 	}
-	pebble, err := h.openPebble(stateStore, pebblestore.State, replica.Family, files)
-	if err != nil || (!wanted && !runs.Used(pebble)) {
-		return pebble, err
+	pebbleFiles = max(pebblestore.LeastOpenFiles, pebbleFiles)
+	pebble, err := h.openPebble(stateStore, pebblestore.State, replica.Family, pebbleFiles, pebbleBytes)
+	if err != nil {
+		return nil, err
 	}
 	loss, err := h.notedLoss()
 	if err != nil {
@@ -58,7 +35,7 @@ func (h *host) openState() (stateKeeper, error) {
 	}
 	store, err := runs.Open(path, pebble, runs.Options{
 		Layout: replica.Layout, Complete: h.complete, Logger: h.Logger.With("store", stateStore), FS: h.Surroundings.Files(),
-		CacheBytes: h.caches.blockBytes, OpenFiles: max(leastOpenRuns, h.descriptors.stateFiles-files), Loss: loss,
+		CacheBytes: h.caches.blockBytes / 2, OpenFiles: max(leastOpenRuns, h.descriptors.stateFiles-pebbleFiles), Loss: loss,
 		Fail: func(err error) { h.fail(storeFailure{stateStore, err}) },
 	})
 	if err == nil && loss != nil {
@@ -72,9 +49,8 @@ const leastOpenRuns = 32
 
 // convertWhenAllowed waits until no earlier release, which could not read runs, can be put on this folder any more.
 func (h *host) convertWhenAllowed() {
-	store, hasRuns := h.state.(*runs.Store)
-	if hasRuns && h.layout.Load().Gate.Active >= version.Fifth && h.keeper.SavedFloor() >= version.Fifth {
-		store.Convert()
+	if h.layout.Load().Gate.Active >= version.Fifth && h.keeper.SavedFloor() >= version.Fifth {
+		h.state.Convert()
 	}
 }
 
