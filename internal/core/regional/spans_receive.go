@@ -117,19 +117,28 @@ func (m *Machine) admitsSpan(offered *Span, fenced hlc.Timestamp, writtenOff uin
 
 // AdmitsSpan reports whether a part belongs to its stream as that now is, and there is room for its span.
 func (m *Machine) AdmitsSpan(part *SpanPart) bool {
-	count, widestBytes := 1, part.WidestBytes
-	for _, held := range m.spans.held {
-		if held.ID == part.ID && held.whole() {
-			return false
+	repeated := slices.ContainsFunc(m.spans.held, func(held *heldSpan) bool { return held.ID == part.ID && held.whole() })
+	return !repeated && m.spans.fitsBeside(&part.Span, (*heldSpan).whole) && m.admitsSpan(&part.Span, part.Fenced, part.WrittenOff)
+}
+
+// Overflows reports whether the next span on the way to a goal has no room, and would have none after any fold or trim.
+func (s *spans) Overflows(offered *Span, goal hlc.Timestamp) bool {
+	return offered.End > s.SpannedTo(offered.Origin, goal) && !s.fitsBeside(offered, (*heldSpan).waits)
+}
+
+// fitsBeside reports whether a span is within the bounds, together with the held ones that count.
+func (s *spans) fitsBeside(offered *Span, counts func(*heldSpan) bool) bool {
+	count, widestBytes := 1, offered.WidestBytes
+	for _, held := range s.held {
+		if !counts(held) {
+			continue
 		}
-		if held.whole() {
-			count++
-		}
-		if held.Origin == part.Origin && (held.waits() || held.folds()) {
+		count++
+		if held.Origin == offered.Origin && (held.waits() || held.folds()) {
 			widestBytes += held.WidestBytes
 		}
 	}
-	return count <= maxSpans && widestBytes <= MaxWidestBytes && m.admitsSpan(&part.Span, part.Fenced, part.WrittenOff)
+	return count <= maxSpans && widestBytes <= MaxWidestBytes
 }
 
 // arriving returns the one span of an origin's that is not whole, or nil.

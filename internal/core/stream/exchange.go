@@ -94,6 +94,9 @@ type tenure struct {
 	relays      [hlc.Regions]relay
 	merging     merging
 	cursor      cursor
+	// overflowed is, for each stream, a target whose spans have no room here. The region stops asking for them, or their
+	// sender would rest its batches until its patience ran out.
+	overflowed [hlc.Regions]hlc.Timestamp
 
 	round      frontier.Round
 	reports    uint64

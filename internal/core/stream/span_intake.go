@@ -88,7 +88,7 @@ func (e *Exchange) spanGoal(origin hlc.Region) hlc.Timestamp {
 		return e.relayGoal(origin)
 	}
 	target := e.Frontier.Target()
-	if target <= e.Machine.Position(origin).Closed || !e.takesSpans(origin) {
+	if target <= e.Machine.Position(origin).Closed || target == e.overflowed[origin] || !e.takesSpans(origin) {
 		return 0
 	}
 	return target
@@ -264,7 +264,14 @@ func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
 		return // the sender goes back when it sees no progress
 	}
 	part.WrittenOff = e.Machine.WrittenOff()[part.Origin]
-	if !e.trusts(from) || !e.takesSpans(part.Origin) || !e.Machine.AdmitsSpan(part) {
+	if !e.trusts(from) || !e.takesSpans(part.Origin) {
+		return
+	}
+	if !e.Machine.AdmitsSpan(part) {
+		if target := e.Frontier.Target(); e.Machine.Overflows(&part.Span, target) {
+			e.Counters["spans that had no room"]++
+			e.overflowed[part.Origin] = target
+		}
 		return
 	}
 	e.Clock.Observe(part.End)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -38,6 +39,49 @@ func TestARegionThatTakesNothingDoesNotStopAnothersSpans(t *testing.T) {
 			machine.SetRoom(peers.Ample)
 		}
 	})
+}
+
+// The backlog makes a chain of more spans than ap may hold, so it can only come in batches.
+func TestBatchesGoOnOnceAChainOfSpansHasNoRoom(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		withSpans(shape)
+		shape.Limits.SpanBytes = 512
+	}, func(s scene) {
+		s.Sleep(2 * time.Second)
+		heal := s.isolate(s.in(ap)...)
+		s.Sleep(1500 * time.Millisecond)
+		s.writeKeys(us, 1200, "SET %s v", "OK")
+		writer, key := s.visit(us), s.keyIn(0, "news")
+		writer.gets(causal, "SET "+key+" new", "OK")
+		heal()
+
+		var last [2]hlc.Timestamp // how far ap has the stream: in batches, and in spans
+		var longestStall time.Duration
+		movedAt, written := s.Now(), s.furthestIn(us, us)[0]
+		arrived := s.Until(time.Minute, func() bool {
+			if now := s.furthestIn(ap, us); now != last {
+				last, movedAt = now, s.Now()
+			}
+			longestStall = max(longestStall, s.Now()-movedAt)
+			return last[0] >= written
+		})
+		s.expect(arrived && longestStall < 2*time.Second, "the stream stood still for %v", longestStall)
+		s.expect(s.counter(ap, "spans that had no room") > 0, "the chain was too short")
+		s.Sleep(time.Second)
+		writer.handTo(ap).gets(causal, "GET "+key, "new")
+	})
+}
+
+// furthestIn returns how far a region has an origin's stream of the first shard: closed, and with the spans that wait.
+func (s scene) furthestIn(region, origin hlc.Region) (furthest [2]hlc.Timestamp) {
+	for _, machine := range s.in(region) {
+		machine.Visit(func(n *node.Node) {
+			held := n.Replica(0).Regional()
+			furthest[0] = max(furthest[0], held.Position(origin).Closed)
+			furthest[1] = max(furthest[1], held.SpannedTo(origin, hlc.Never))
+		})
+	}
+	return furthest
 }
 
 // writeKeys sends a command for each of so many keys of the first shard.
