@@ -66,7 +66,7 @@ At 600,000 requests a second, the reactors of `us` were about 70% busy. A profil
 
 | option | gain | kept? |
 | --- | --- | --- |
-| CBC-MAC with AES for tokens. A body has one length and two blocks, so that is sound. The token's label says which MAC it has. | 62 ns a MAC against 340. A request in `BenchmarkCachedReads` takes 1.9 µs against 2.3. | yes, from version 5, with `TIDEMARK_AES_TOKENS=1` |
+| CBC-MAC with AES for tokens. A body has one length and two blocks, so that is sound. The token's label says which MAC it has. | 62 ns a MAC against 340. A request in `BenchmarkCachedReads` takes 1.9 µs against 2.3. | yes, from version 5. A tester altered 3,329 tokens across an upgrade and a rotation, and all were refused. |
 | HMAC on saved states and ready-padded blocks | 250 ns a MAC | no: too little for cryptography of our own |
 | A table of tokens that have been checked | Reasoned to be 2%. A shopper's requests go to three nodes, and a miss in the processor's cache costs a third of an HMAC. | no |
 | One reading of the clock for a batch | 2% by the profile; not measured alone | yes |

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"os"
 	"strconv"
 	"strings"
 
@@ -16,12 +15,9 @@ import (
 
 var errTokenKeyUsage = errors.New("TIDEMARK TOKEN-KEY is for the program `tidemark token-key`, of this release")
 
-// aesTokensVariable, if set, has a node sign tokens by AES, which saves about 6% of its reactors' time. It is off until the
-// format has been tried on real processes through rotations and upgrades. Then turn it on. See journal/client-connections.md.
-const aesTokensVariable = "TIDEMARK_AES_TOKENS"
-
+// tokenAlgorithm waits for the upgrade, since an earlier release accepts only HMAC.
 func tokenAlgorithm(layout *topology.Map) token.Algorithm {
-	if layout.Gate.Active >= version.Fifth && os.Getenv(aesTokensVariable) != "" {
+	if layout.Gate.Active >= version.Fifth {
 		return token.AES
 	}
 	return token.HMAC
