@@ -95,6 +95,16 @@ Percentages of four nodes' profiles, kernel included.
    156,000 requests a second, twice its region's mean. In cold overload the median node won 250 elections a minute, which cured nothing.
 5. **The cache's eviction, in a bulk load with a small cache.** It was 23% of a node's CPU on nine machines, all of it in the lanes.
 
+### What has been done since
+
+None of this has run on separate machines yet.
+
+| of those five | the change | measured on one machine |
+| --- | --- | --- |
+| 1 | [sorted runs](sorted-runs.md) | a quarter less CPU at 20 times the caches, and a third of the p99 |
+| 2 | [reads go round a slow holder](slow-holders.md) | a lag of 30 ms no longer shows in the median read |
+| 3 | [one leader for a lane](one-leader.md) | 36% less CPU and 60% fewer frames, with 30 shards a node and little load |
+
 ## The other runs
 
 | machines | data | sent to | offered | failed | per CPU-second | causal read | causal write |
