@@ -104,3 +104,6 @@ then have waited for the disk, with their whole log behind them. That is by arit
 - **Readying a local write's key just before it is applied,** and not as it enters the log, saved 0.75% of all CPU and cost 0.68%.
   It stays because the write need no longer be decoded twice, but it is no gain by itself.
 - **Rejected by reasoning:** taking changed rows from the cache when a checkpoint begins. It saves a copy at each write, but would stall the lane for several milliseconds.
+
+The mix with ids was later run on a quiet EPYC, three times each way, for 14 s at 200,000. The write p99 was 20, 17 and 17 ms, against 88, 45 and 44 for 18d0064d, and nothing was refused.
+So the stall above did not repeat.
