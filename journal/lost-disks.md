@@ -141,6 +141,19 @@ A second marked only in shards that waited for a sibling's sake. On real process
 named its members only then, the real disk among them. An independent test then lost writes by the same gap, with two snapshots and an empty disk: the evidence left with the first snapshot.
 Every wait now marks. When a fresh seed left needless marks, the first guess was a race, and a delay before marking was built. The cause was that an earlier host was recognised only from a checkpoint, so the delay went again.
 
+**A snapshot beside two empty disks.** The shard waited, and named only the empty ones, since the third might only have lagged. The first real disk to return was a laggard's.
+One lost disk was then left, so the shard went on, and an independent test lost 30 of 30 unsent writes.
+
+| option | verdict |
+| --- | --- |
+| Every wait names all its unproven disks | It would also catch a snapshot that lacks only unsent writes. But a sound disk beside two empty ones would always be marked, so one real disk more would not end the wait |
+| Count the third as exposed | Its siblings would wait too. In a larger region, a laggard would stop shards that have lost no disk, until an operator gave a word |
+| Name it if this log lacks a sent write | It misses a snapshot that only a sibling shows |
+| **Name it if any log on its disk lacks a sent write (built)** | `mayBeSnapshot` begins no wait, and only adds a name to one. A power cut is therefore as it was |
+
+The price falls on a true laggard beside two empty disks. It is marked, so the shard needs both real disks, or one and an operator, where one used to be enough.
+A snapshot that lacks only unsent writes still goes unnamed there.
+
 **Earlier hosts with their mementos.** A region that went back to all its old machines had no unproven disk to check, and the second wait had been all that caught it.
 A member whose name is seen to have voted on another machine now counts as a lost disk.
 

@@ -29,11 +29,17 @@ const (
 	siblingPatience = time.Minute
 )
 
-// finding is what one log shows of its machine's disk. The greater value is the worse.
-type finding uint8
+// finding is what one log shows of its machine's disk.
+type finding struct {
+	verdict        verdict
+	lacksSentWrite bool
+}
+
+// verdict says whether the disk is taken to have gone back. The greater value is the worse.
+type verdict uint8
 
 const (
-	nothingFound finding = iota
+	nothingFound verdict = iota
 	undecided
 	exposed
 )
@@ -59,7 +65,8 @@ func (f *findings) besides(own topology.ShardID) (worst finding) {
 	defer f.mutex.Unlock()
 	for shard, found := range f.byShard {
 		if shard != own {
-			worst = max(worst, found)
+			worst.verdict = max(worst.verdict, found.verdict)
+			worst.lacksSentWrite = worst.lacksSentWrite || found.lacksSentWrite
 		}
 	}
 	return worst
@@ -97,11 +104,11 @@ func (c *diskCheck) takesPart() bool {
 
 func (c *diskCheck) open() {
 	if c.takesPart() {
-		c.post(undecided)
+		c.post(finding{verdict: undecided})
 	}
 }
 
-func (c *diskCheck) close() { c.post(nothingFound) }
+func (c *diskCheck) close() { c.post(finding{}) }
 
 func (c *diskCheck) post(found finding) {
 	if found != c.posted {
@@ -129,7 +136,7 @@ func (c *diskCheck) needed() bool {
 func (c *diskCheck) tick() {
 	if !c.needed() {
 		c.inquiry = nil
-		c.post(nothingFound)
+		c.post(finding{})
 		return
 	}
 	g, now := c.group, c.group.Clock.Elapsed()
@@ -149,7 +156,7 @@ func (c *diskCheck) tick() {
 	if now >= q.judgeAt {
 		q.judgeAt = now + g.config.Heartbeat
 		poll := g.poll()
-		c.post(c.judge(poll))
+		c.post(finding{verdict: c.judge(poll), lacksSentWrite: poll.LacksSentWrite(g.self)})
 		c.keepName(poll)
 	}
 }
@@ -201,7 +208,7 @@ func (c *diskCheck) mayHearMore() bool {
 }
 
 // judge returns what this log shows of its own machine's disk.
-func (c *diskCheck) judge(poll recovery.Poll) finding {
+func (c *diskCheck) judge(poll recovery.Poll) verdict {
 	g := c.group
 	switch {
 	case poll.Exposes(g.self):
@@ -244,10 +251,10 @@ func (c *diskCheck) result() recovery.Check {
 		return recovery.Check{}
 	}
 	siblings := g.Disk.findings.besides(g.config.Address.Shard)
-	check := recovery.Check{Asking: c.asking(), Suspect: siblings == exposed}
+	check := recovery.Check{Asking: c.asking(), Suspect: siblings.verdict == exposed, SiblingLacks: siblings.lacksSentWrite}
 	if q := c.inquiry; q != nil {
 		check.Lacks = c.ahead.toEndOf(g).Lacks(q.received)
-		check.AwaitsSiblings = siblings == undecided && g.Clock.Waited(q.askingAt) < siblingPatience
+		check.AwaitsSiblings = siblings.verdict == undecided && g.Clock.Waited(q.askingAt) < siblingPatience
 	}
 	if g.damage.lostLog == logNamed {
 		check.Named, check.NamedWith = true, c.namedWith

@@ -718,3 +718,59 @@ func TestAnEarlierHostBesideALaggardNeedsNoOperator(t *testing.T) {
 		s.awaitHealthy("stuck: a node does not become ready")
 	})
 }
+
+// The first disk to return was down for the unsent write. Only the last shard has sent a write that the snapshot lacks.
+func TestASnapshotBesideTwoEmptyDisksIsNamedWithThem(t *testing.T) {
+	t.Parallel()
+	for name, shards := range map[string]int{"in the same shard": 1, "in a sibling": 3} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, sized(3, shards), func(s scene) {
+				laggard, pair := s.in(us)[0], s.in(us)[1:]
+				snapshots, own := s.snapshotsThatOneShardShows(laggard)
+				s.swapDisks(s.in(us)[:2], emptyDisks)
+				s.swapDisks(pair[1:], snapshots)
+				s.Sleep(5 * time.Second)
+				s.cutPower(pair...)
+				s.swapDisks([]*world.Machine{laggard}, own)
+				startAll(pair)
+				s.Sleep(10 * time.Second)
+				s.firstShardWaits()
+				s.awaitsDisksOf(pair...)
+				s.swapDisks(pair[:1], own)
+				s.firstShardRecovers()
+			})
+		})
+	}
+}
+
+// The laggard cannot be told from that snapshot. With five machines, the first shard has it too, but neither of the empty disks.
+func TestALaggardBesideTwoEmptyDisksNeedsNoOrderOnceTheirOwnAreBack(t *testing.T) {
+	t.Parallel()
+	for name, nodes := range map[string]int{"three machines": 3, "five machines": 5} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, sized(nodes, 3), func(s scene) {
+				s.keepsLostDisks = true
+				s.Sleep(2 * time.Second)
+				holders := s.roster(s.lastShard(), us)
+				laggard := butNot(holders, butNot(holders, s.roster(0, us)))[:1]
+				pair, key := butNot(holders, laggard), s.keyIn(int(s.lastShard()), "sent")
+				s.cutPower(laggard...)
+				s.Sleep(2 * time.Second)
+				s.visitAt(pair[0]).gets(causal, "SET "+key+" v", "OK")
+				s.Sleep(2 * time.Second)
+				own := backUp(pair)
+				s.cutPower(butNot(s.in(us), laggard)...)
+				s.swapDisks(pair, emptyDisks)
+				startAll(butNot(s.in(us), pair))
+				s.Sleep(5 * time.Second)
+				s.awaitsDisksOf(sortedByID(holders)...)
+				for _, machine := range pair {
+					s.swapDisks([]*world.Machine{machine}, own)
+					s.Sleep(5 * time.Second)
+				}
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET "+key, "v")
+			})
+		})
+	}
+}

@@ -21,6 +21,8 @@ type Check struct {
 	Asking, Lacks bool
 	// AwaitsSiblings means that another log on its disk may yet show that to have gone back, and Suspect that one has.
 	AwaitsSiblings, Suspect bool
+	// SiblingLacks means that another log on its disk lacks a write that has left the region, as a mere laggard's may.
+	SiblingLacks bool
 	// Named means that the log has waited for the member's earlier disk, while the member was on its present one.
 	// NamedWith has the IDs that all such members then had, if this process saw that.
 	Named     bool
@@ -28,11 +30,11 @@ type Check struct {
 }
 
 func (c Check) isZero() bool {
-	return !c.Asking && !c.Lacks && !c.AwaitsSiblings && !c.Suspect && !c.Named
+	return !c.Asking && !c.Lacks && !c.AwaitsSiblings && !c.Suspect && !c.SiblingLacks && !c.Named
 }
 
 func (c Check) encode(w *wire.Writer) {
-	for _, flag := range [...]bool{c.Asking, c.Lacks, c.AwaitsSiblings, c.Suspect, c.Named} {
+	for _, flag := range [...]bool{c.Asking, c.Lacks, c.AwaitsSiblings, c.Suspect, c.SiblingLacks, c.Named} {
 		w.Bool(flag)
 	}
 	EncodeIDs(w, c.NamedWith)
@@ -42,7 +44,7 @@ func decodeCheck(r *wire.Reader) Check {
 	if !r.More() {
 		return Check{}
 	}
-	return Check{r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), DecodeIDs(r)}
+	return Check{r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), DecodeIDs(r)}
 }
 
 // Holding is what a member of a regional log tells another region that is making a Check.
@@ -112,6 +114,18 @@ func (p Poll) lacksCommittedEntry(m *Member) bool {
 	})
 }
 
+func (p Poll) lacksSentWrite(m *Member) bool { return m.Check.Lacks && p.lacksCommittedEntry(m) }
+
+// LacksSentWrite reports whether a machine's log lacks a write that has left its region, and has no excuse but to have lagged.
+func (p Poll) LacksSentWrite(machine topology.NodeID) bool {
+	return includes(p.those(p.lacksSentWrite), machine)
+}
+
+// mayBeSnapshot reports whether a member has either lagged or gone back. That alone must begin no wait, since a power cut leaves laggards.
+func (p Poll) mayBeSnapshot(m *Member) bool {
+	return m.Disk == Unproven && (p.lacksSentWrite(m) || m.Check.SiblingLacks)
+}
+
 // isSuspect reports whether another log has exposed the disk of a member that has no proof of it.
 func isSuspect(m *Member) bool { return m.Present && m.Check.Suspect && m.Disk != Proven }
 
@@ -129,7 +143,7 @@ func (p Poll) Exposes(machine topology.NodeID) bool {
 
 // MayYetExpose reports whether a machine lacks a write that has left its region, and the other members have yet to show that it only lagged.
 func (p Poll) MayYetExpose(machine topology.NodeID) bool {
-	if !includes(p.those(func(m *Member) bool { return m.Check.Lacks && p.lacksCommittedEntry(m) }), machine) {
+	if !p.LacksSentWrite(machine) {
 		return false
 	}
 	if slices.ContainsFunc(p.Members, func(m *Member) bool { return m.Present && m.Check.Asking }) {

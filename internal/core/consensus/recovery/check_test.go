@@ -22,6 +22,28 @@ func TestAQuorumThatLacksASentWriteHasGoneBack(t *testing.T) {
 	})
 }
 
+func TestAWaitForLostDisksAlsoNamesAMemberThatLacksASentWrite(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"empty, empty, rebooted lacking", "await [0 1 2], their disks"},
+		{"empty, empty, rebooted", "await [0 1], their disks"},
+		{"empty, empty, proven lacking", "await [0 1], their disks"},
+		{"empty waived, empty waived, rebooted lacking", "bootstrap by 2 with [0 1 2], doubt 2 of [2]"},
+	})
+	for description, want := range map[string]string{
+		"empty, empty, rebooted":       "await [0 1 2], their disks",
+		"rebooted, empty, rebooted":    "bootstrap by 0 with [0 1 2], doubt 2 of [0 2]",
+		"rebooted, rebooted, rebooted": "bootstrap by 0 with [0 1 2], doubt 2 of [0 1 2]",
+	} {
+		poll := pollOf(description)
+		for _, m := range poll.Members {
+			m.Check.SiblingLacks = true
+		}
+		if got := describe(Decide(poll)); got != want {
+			t.Errorf("%s, whose siblings lack one: %s, want %s", description, got, want)
+		}
+	}
+}
+
 func TestNoFoundingComesBeforeTheChecks(t *testing.T) {
 	expectDecisions(t, [][2]string{
 		{"rebooted, rebooted, rebooted asking", "await regions, trustable"},
@@ -78,7 +100,7 @@ func TestALaggardIsNotBlamedForWhatAnEarlierHostLacks(t *testing.T) {
 func TestChecksAndHoldingsAreReadAsTheyWereWritten(t *testing.T) {
 	for _, strikes := range []Strikes{nil, {3}} {
 		var answer, copied wire.Writer
-		check := Check{Lacks: true, Named: true, NamedWith: full.Incoming}
+		check := Check{Lacks: true, SiblingLacks: true, Named: true, NamedWith: full.Incoming}
 		Answer{Strikes: strikes, Check: check}.Encode(&answer)
 		if got := DecodeAnswer(wire.NewReader(answer.Bytes)); !reflect.DeepEqual(got.Check, check) || len(got.Strikes) != len(strikes) {
 			t.Errorf("the answer has %+v and %v", got.Check, got.Strikes)

@@ -32,7 +32,9 @@ func (p Poll) waitForDisks(d Decision) (wait Decision, waits bool) {
 	lost := slices.DeleteFunc(slices.Clone(doubted), func(m *Member) bool { return !p.hasLostDisk(m, d) && !m.Check.Named })
 	switch {
 	case len(lost) > p.Slots/2:
-		return Decision{Action: AwaitMachines, Absent: machinesOf(lost), LostDisks: true}, true
+		// An operator is needed anyway. A snapshot that went unnamed would count as sound once one of the others' disks was back.
+		named := slices.DeleteFunc(doubted, func(m *Member) bool { return !includes(lost, m.Machine) && !p.mayBeSnapshot(m) })
+		return Decision{Action: AwaitMachines, Absent: machinesOf(named), LostDisks: true}, true
 	case !slices.ContainsFunc(doubted, func(m *Member) bool { return m.Disk == Unproven }):
 		return Decision{}, false
 	case slices.ContainsFunc(d.Participants, func(m *Member) bool { return m.Check.Asking }):
