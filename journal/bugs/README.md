@@ -17,6 +17,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [L35: A copy from an outdated region brings back a spent tally](L35-spent-tally-in-a-copy.md)
 - [F0: A span repeated a write whose tombstone had been collected](F0-span-repeats-a-deleted-write.md)
 - [F22: A replica that was behind looked ahead without a budget](F22-look-ahead-without-a-budget.md)
+- [F53: A blocked follower is refused a cursor that is still good](F53-blocked-follower-refused.md)
 - [T: The simulator panicked when one fault crashed a machine that another waited for](T-simulator-waited-for-a-crashed-disk.md)
 - [F11: The change feed never gave a busy key to a slow reader](F11-feed-never-gave-a-busy-key.md)
 - [F28: One broken link stranded writes for their whole timeout](F28-lost-proposal.md)

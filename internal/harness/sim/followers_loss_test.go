@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -52,6 +53,19 @@ func TestAFollowerGetsAnEntryWhoseStrongRemovalWasGivenUp(t *testing.T) {
 		s.awaitHealthy("stuck: a node does not become ready")
 		late.startsAgain(s.in(ap)[0], "question")
 		early.gets(s.in(ap)[0], "")
+	})
+}
+
+// The node moves the blocked read's cursor past a removal that is then given up. The follower still holds the cursor 0.
+func TestAFollowerThatWaitsAtTheStartCannotLoseItsPlace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F53", `has "LOSTPLACE", not "question"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		question := s.visit(us).ask(causal, "XADD chat * text question")
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "XDEL chat "+question, "1") })
+		expect := s.subscribe().block(s.in(ap)[0])
+		heal()
+		expect("question", 30*time.Second)
 	})
 }
 
