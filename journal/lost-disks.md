@@ -191,3 +191,9 @@ An order lapses with a reboot, so a power cut just as the founding is written ma
 
 `sim/lost_disks_test.go`, `recovery/lost_test.go`, `recovery/check_test.go`, `regional/outlook_test.go`, and `wrong-disks` in both `verify` and the standing check. In every other run a simulated operator
 gives the order when status asks, but only if one of the named disks was in fact replaced, so a needless wait fails as a stuck cluster.
+
+## A race that is left
+
+`TestARegionOnSnapshotsWaitsUntilItsOwnDisksReturnOneAtATime` failed in 2 of 20 runs on a crowded machine. With two real disks back, `status` still named all three machines, and offered
+`trust-disks`. Nothing was lost. The likely cause is that `status` shows a wait before every shard has written its marks, and the test swaps a disk within a tenth of a second. A shard that
+then makes its first marks names the real disk too. That is not proved, and no test shows it every time. The remedy to try is to show a wait only once its marks are durable.

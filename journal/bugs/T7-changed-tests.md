@@ -19,3 +19,10 @@ test was wrong by the promises, and whether the new one is as strict. [T6](T6-ch
 | --- | --- |
 | `sim/slow_commit_test.go` | Its limit of time assumed that no key is fetched twice, and failed three seeds of ten on unchanged code. It now counts the waits for the disk exactly, which is as strict for its purpose. Its limit of time is looser for the reads that fetch again. |
 | `sim/scene_test.go`, `shape.go` | Scripts keep their leaders spread, as before. Half of the random seeds have one leader. As strict, but scripts skip the default of a region of three unless `LEADERS=shared` is set. |
+
+## Read by nobody else
+
+| file | change |
+| --- | --- |
+| `sim/cold_rows_test.go` | The test of prefetching took the first keys for evicted, which was untrue in four seeds of twelve. It now picks keys that are cold, and demands that every one of them waits without a prefetch, where half did. |
+| `sim/upgrades_test.go` | The machine that went back is now handed the map, and must not save its floor. The mutant `floor-map` had survived without that. |

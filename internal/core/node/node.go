@@ -109,14 +109,16 @@ type Limits struct {
 	TombstoneGrace     time.Duration // extra time for which a deletion is kept once every region has it
 
 	// Braids lets a pipeline's writes to different shards share a commit, which makes it several times as fast where one lane leads them.
-	// It is off until it has been tried on real processes, and must be the same on all of a region's nodes. See journal/pipelined-writes.md.
+	// It is off because its last mend has had only minutes on real processes, and bare reads then wait out an election. Turn it on
+	// once both are settled. It must be the same on all of a region's nodes. See journal/pipelined-writes.md.
 	Braids bool
 	// LargeRepairs is for shards of many gigabytes. Copies keep a window in flight, take turns, share one pace and outlive a restart,
-	// a node takes several replicas at once, and a long absence is made up from archived logs. It is off until it has been
-	// tried on real processes by someone who did not write it; turn it on then. See journal/large-repairs.md.
+	// a node takes several replicas at once, and a long absence is made up from archived logs. It has held through faults
+	// on real processes, but is off because it makes small refills slower. Turn it on once it does not. See journal/large-repairs.md.
 	LargeRepairs bool
 	// FileSnapshots has a snapshot between two stores of sorted runs go as their files, which takes less work and outlives a restart
-	// of its source. It needs LargeRepairs, and is off for the same reason, and until the same time. See journal/large-repairs.md.
+	// of its source. It needs LargeRepairs, and is off until someone who did not write it has tried it on real processes.
+	// See journal/large-repairs.md.
 	FileSnapshots bool
 	// ArchiveBytes bounds the archives, for all the node's logs together.
 	ArchiveBytes int64

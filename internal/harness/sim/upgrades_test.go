@@ -96,6 +96,10 @@ func TestNoVersionBecomesActiveWithoutAMachineThatWentBackAsTheFloorRose(t *test
 		s.roll(earlierRelease, late)
 		s.expect(s.raiseGate(said), "the floor did not rise")
 		s.Sleep(3 * time.Second)
+		// The others mostly shut it out before it has applied that map.
+		late.Visit(func(n *node.Node) { n.LaneOf(0).TakeMap(s.Map) })
+		s.Sleep(time.Second)
+		s.expect(late.Support().Floor < laterRelease, "a machine has saved a floor that its release cannot run")
 		s.expect(!s.raiseGate(s.askSupport()), "the version became active")
 		s.visit(us).gets(strong, "INCR n", "1")
 		s.roll(laterRelease, late)

@@ -19,8 +19,8 @@ import (
 
 // EraseVariable, if it is 1, has a node erase deleted values from its files, in rounds and when it is told to.
 //
-// Without it they can stay readable for ever. It is off because it is new, and rewrites every file of both stores.
-// Turn it on for all once a tester has failed to break it. See journal/erasure.md.
+// Without it they can stay readable for ever. It rewrites every file of both stores, and is off because its automatic
+// rounds have had only nine minutes of testing under faults. Turn it on for all once they have held for longer. See journal/erasure.md.
 const EraseVariable = "TIDEMARK_ERASE"
 
 const (
