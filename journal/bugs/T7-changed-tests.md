@@ -1,6 +1,6 @@
 # T7: Tests that changed with local disks, echoes, overload control and one leader
 
-This is from a reading of the changed fault tests since 29dfb6d9, by a model that wrote only those in the last table. It asked whether each old
+This is from a reading of the changed fault tests since 29dfb6d9, by a model that wrote only those in the last two tables. It asked whether each old
 test was wrong by the promises, and whether the new one is as strict. [T6](T6-changed-tests.md) has the changes before that commit.
 
 | file | verdict |
@@ -11,6 +11,7 @@ test was wrong by the promises, and whether the new one is as strict. [T6](T6-ch
 | `sim/chain_test.go`, `cold_core_test.go`, `cluster/lost_disks_test.go`, `clients/` | They only add cases. |
 | `sim/echo_test.go`, `cluster/partial_test.go` | Both are new, and were changed after a first failure. One demanded an echo that may rightly be late, and now writes until it gets one. The other raced its own limit of 3 s against a silence of 3 s. |
 | `node/strain_test.go`, `table/hot_test.go` | They went with their code. `TestAHiccupRefusesNothing` and `TestAFloodIsAnsweredNearCapacityWithAShortQueue` hold the first one's two demands. |
+| `promises/damage.go` | As strict. It may now damage the files of sorted runs too. |
 | `console/shop.test.js` | It follows the shop, which now shows a moved user her old cart with a warning, and refuses her checkout. |
 
 ## Read by another model
@@ -20,9 +21,9 @@ test was wrong by the promises, and whether the new one is as strict. [T6](T6-ch
 | `sim/slow_commit_test.go` | Its limit of time assumed that no key is fetched twice, and failed three seeds of ten on unchanged code. It now counts the waits for the disk exactly, which is as strict for its purpose. Its limit of time is looser for the reads that fetch again. |
 | `sim/scene_test.go`, `shape.go` | Scripts keep their leaders spread, as before. Half of the random seeds have one leader. As strict, but scripts skip the default of a region of three unless `LEADERS=shared` is set. |
 
-## Read by nobody else
+## Read by a third model
 
-| file | change |
+| file | change and verdict |
 | --- | --- |
-| `sim/cold_rows_test.go` | The test of prefetching took the first keys for evicted, which was untrue in four seeds of twelve. It now picks keys that are cold, and demands that every one of them waits without a prefetch, where half did. |
-| `sim/upgrades_test.go` | The machine that went back is now handed the map, and must not save its floor. The mutant `floor-map` had survived without that. |
+| `sim/cold_rows_test.go` | The test of prefetching took the first keys for evicted, which was untrue in four seeds of twelve. It now picks keys that are cold, and demands that every one of them waits without a prefetch, where half did. Its assertions are as strict. It no longer happens to prefetch a key that is cached. |
+| `sim/upgrades_test.go` | The machine that went back is now handed the map, and must not save its floor. The mutant `floor-map` had survived without that. It keeps every assertion, but no longer covers a machine that never gets the map. |
