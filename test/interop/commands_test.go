@@ -148,6 +148,8 @@ var strongOnly = []step{
 	{"DELIFEQ @hold c", "1"},
 	{"SETNX @hold a", "1"},
 	{"SETNX @hold b", "0"},
+	{"MSETNX @hold b", "0"},
+	{"MSET @many a", "OK"},
 	{"SET @hold b NX PX 100000", "(nil)"},
 	{"SET @hold b GET", "a"},
 	{"GETDEL @hold", "b"},

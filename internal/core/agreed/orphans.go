@@ -214,6 +214,10 @@ func (m *Machine) recall(key []byte, attempt *once.Attempt, partial bool) (reply
 			}
 		}
 	}
+	return m.recallMark(key, attempt)
+}
+
+func (m *Machine) recallMark(key []byte, attempt *once.Attempt) (reply []byte, found bool) {
 	if m.anyMarked && len(attempt.Names()) > 0 {
 		return m.ledger.Recall(key, markID)
 	}

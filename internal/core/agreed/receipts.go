@@ -20,6 +20,9 @@ var weakerPrefix = []byte{0xfe}
 // mostFiledBytes bounds what the receipts of one offer add to the ledger, where each row repeats the key. Past it the offer leaves the note.
 const mostFiledBytes = 4 << 10
 
+// MostReceiptsBytes is more than those take in a command.
+const MostReceiptsBytes = 4 * mostFiledBytes
+
 // Receipts are those that a region had for a key when it made an offer.
 type Receipts struct {
 	once.List
@@ -73,13 +76,18 @@ func (m *Machine) Lacking(store disk.Store, key []byte, list once.List, done fun
 	})
 }
 
-// WithReceipts returns an operation from Execute with its key's receipts, or as it was if they are too large.
-func WithReceipts(operation, key []byte, receipts Receipts) []byte {
+// fit reports whether an offer for a key may bring these receipts.
+func (c Receipts) fit(key []byte) bool {
 	filedBytes := 0
-	for _, row := range receipts.Rows {
+	for _, row := range c.Rows {
 		filedBytes += len(key) + len(row.Name) + len(row.Value)
 	}
-	if !receipts.Whole || filedBytes > mostFiledBytes {
+	return c.Whole && filedBytes <= mostFiledBytes
+}
+
+// WithReceipts returns an operation from Execute with its key's receipts, or as it was if they are too large.
+func WithReceipts(operation, key []byte, receipts Receipts) []byte {
+	if !receipts.fit(key) {
 		return operation
 	}
 	r, list := wire.NewReader(operation), wire.Writer{}

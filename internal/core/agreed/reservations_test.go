@@ -84,7 +84,7 @@ func (s *shop) gets(line, want string) {
 func (s *shop) hasReserved(key, want string) {
 	s.t.Helper()
 	read := command.Command{Operation: command.Reserved, Key: []byte(key)}
-	if got := string(s.Read(0, s.Record(read.Key), &read, RegionView{})); !strings.HasPrefix(got, want+"\r\n") {
+	if got := string(s.Read(0, &read, RegionView{})); !strings.HasPrefix(got, want+"\r\n") {
 		s.t.Fatalf("RESERVED %s gave %q, want %s", key, got, want)
 	}
 }

@@ -2,6 +2,7 @@ package agreed
 
 import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/core/ties"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/resp"
@@ -9,8 +10,8 @@ import (
 )
 
 // A transaction is an ordinary strong operation whose command has steps. So it has one barrier, one offer and one ONCE
-// id, and nothing can come between its steps. Publication copies the key's whole state, so weaker readers see all of
-// the steps or none. But a table cannot take a write back, and that gives these rules:
+// id, and nothing can come between its steps. Publication copies a key's whole state, and package ties keeps several
+// keys together, so weaker readers see all of the steps or none. But a table cannot take a write back, and that gives these rules:
 //
 //  1. Whatever could make any step wait, or refuse it for the moment, is decided before the first.
 //  2. Each write takes a stamp of its own, so a transaction spans some microseconds. No deadline may fall within that
@@ -26,25 +27,32 @@ const stampsPerCommand = 8
 var (
 	replyAborted    = []byte("*-1\r\n")
 	replyStepWaited = []byte("-ERR this command was not run, since its key's deadline could not be settled\r\n")
+
+	replyKeysTooLarge = []byte("-ERR this transaction's keys hold more than 16 MiB together, so it did nothing; use fewer or smaller keys\r\n")
 )
 
 // Read answers a strong read, given the view with which its offer was made. Now is as in evaluate.ReadAt.
-func (m *Machine) Read(now hlc.Timestamp, record *table.Record, c *command.Command, view RegionView) []byte {
-	switch c.Operation {
-	case command.GetWatch:
-		state := m.watchState(record, view)
+func (m *Machine) Read(now hlc.Timestamp, c *command.Command, view RegionView) []byte {
+	shown := shownKeys{view.Shown, view.OthersShown}
+	read := func(step *command.Command) []byte {
+		record := m.table.Record(step.Key)
+		if step.Operation != command.GetWatch {
+			return m.readPlain(now, record, step)
+		}
+		state := m.watchState(record, RegionView{Settled: view.Settled, Shown: shown.of(step.Key)})
 		return resp.AppendBulk(nil, state.Text())
-	case command.ReadTransaction:
-		if !m.unchanged(record, c, view.Shown, 0) {
-			return replyAborted
-		}
-		steps := c.Steps()
-		if refusal := evaluate.RefuseSteps(record, steps); refusal != nil {
-			return refusal
-		}
-		return evaluate.RunSteps(steps, func(step *command.Command) []byte { return m.readPlain(now, record, step) })
 	}
-	return m.readPlain(now, record, c)
+	if c.Operation != command.ReadTransaction {
+		return read(c)
+	}
+	if !m.unchanged(m.table.Record, c, shown, 0) {
+		return replyAborted
+	}
+	steps := c.Steps()
+	if refusal := evaluate.RefuseSteps(m.table.Record, steps); refusal != nil {
+		return refusal
+	}
+	return evaluate.RunSteps(steps, read)
 }
 
 // readPlain answers a read that may be a step.
@@ -58,7 +66,8 @@ func (m *Machine) readPlain(now hlc.Timestamp, record *table.Record, c *command.
 // transaction is one that is being applied.
 type transaction struct {
 	machine *Machine
-	record  *table.Record
+	inHand  *hand
+	keys    [][]byte
 	token   hlc.Vector
 	// end is later than all of its stamps.
 	end hlc.Timestamp
@@ -66,36 +75,65 @@ type transaction struct {
 
 // transact returns nil if the transaction has done nothing and must be sent again. The outcome then says why.
 // The clock must be at a stamp that nothing has used.
-func (m *Machine) transact(record *table.Record, c *command.Command, token, shown hlc.Vector, heard hlc.Timestamp) []byte {
+func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, shown shownKeys, heard hlc.Timestamp) []byte {
 	steps := c.Steps()
-	t := transaction{machine: m, record: record, token: token, end: m.clock + stampsPerCommand}
+	t := transaction{machine: m, inHand: inHand, keys: c.KeysOf(steps), token: token}
+	t.end = m.clock + stampsPerCommand*hlc.Timestamp(len(t.keys))
 	for _, step := range steps {
 		t.end += stampsPerCommand * hlc.Timestamp(len(step.Commands))
 	}
-	m.outcome.Awaited = evaluate.Premature(record, command.Lifetime{}, t.end, m.reading.Earliest)
+	for _, key := range t.keys {
+		m.outcome.Awaited = max(m.outcome.Awaited, evaluate.Premature(inHand.turnTo(key), command.Lifetime{}, t.end, m.reading.Earliest))
+	}
 	if m.outcome.Awaited != 0 {
 		m.outcome.Deferred = true
 		return nil
 	}
-	if !m.unchanged(record, c, shown, m.clock) {
+	if !m.unchanged(inHand.turnTo, c, shown, m.clock) {
 		return replyAborted
 	}
-	if refusal := evaluate.RefuseSteps(record, steps); refusal != nil {
+	if refusal := evaluate.RefuseSteps(inHand.turnTo, steps); refusal != nil {
 		return refusal
 	}
-	if !m.settleDeadline(record, t.opening(steps[0]), heard) {
+	if len(t.keys) > 1 {
+		members := t.members()
+		if ties.TooLarge(members) {
+			return replyKeysTooLarge
+		}
+		if m.outcome.Entangled = !m.ties.Admits(members); m.outcome.Entangled {
+			return nil
+		}
+	}
+	if !m.settleDeadline(inHand.turnTo(c.Key), t.opening(steps[0]), heard) {
 		return nil
 	}
+	for _, key := range t.keys[1:] {
+		if !m.settleDeadline(inHand.turnTo(key), &command.Command{Operation: command.Persist, Key: key}, heard) {
+			return nil
+		}
+	}
+	journaled := m.journal.Last()
 	reply := evaluate.RunSteps(steps, t.run)
-	record.Handle(len(reply))
+	inHand.record.Handle(len(reply))
+	if len(t.keys) > 1 && m.journal.Last() > journaled {
+		m.ties.Tie(m.clock, t.members())
+	}
 	return reply
 }
 
-// opening returns the write for which an expired key is settled, before any step. If the first step replaces the key,
-// the others find a new one, and so none has to wait for word of an extension. Otherwise any of them might.
+func (t *transaction) members() []ties.Member {
+	members := make([]ties.Member, len(t.keys))
+	for index, key := range t.keys {
+		members[index] = memberOf(key, t.inHand.turnTo(key))
+	}
+	return members
+}
+
+// opening returns the write for which the first key is settled if it has expired, before any step. If the first step replaces
+// the key, the others find a new one, and so none has to wait for word of an extension. Otherwise any of them might.
 func (t *transaction) opening(first command.Step) *command.Command {
 	if len(first.Commands) == 0 || !first.Commands[0].Operation.Writes() {
-		return &command.Command{Operation: command.Persist, Key: t.machine.delta.Key}
+		return &command.Command{Operation: command.Persist, Key: t.keys[0]}
 	}
 	opening := first.Commands[0]
 	opening.Lifetime = t.lifetime(opening.Lifetime)
@@ -114,18 +152,18 @@ func (t *transaction) lifetime(asked command.Lifetime) command.Lifetime {
 }
 
 func (t *transaction) run(c *command.Command) []byte {
-	m := t.machine
+	m, record := t.machine, t.inHand.turnTo(c.Key)
 	if !c.Operation.Writes() {
-		return m.readPlain(max(m.clock, m.reading.Latest), t.record, c)
+		return m.readPlain(max(m.clock, m.reading.Latest), record, c)
 	}
 	m.clock++
 	c.Lifetime = t.lifetime(c.Lifetime)
 	// The opening has had whatever word was needed, so this cannot fail. If it did, to stop the process would stop the shard.
-	if !m.settleDeadline(t.record, c, hlc.Never) {
+	if !m.settleDeadline(record, c, hlc.Never) {
 		m.outcome = Outcome{}
 		return replyStepWaited
 	}
-	reply := m.write(t.record, c, t.token)
-	m.tapChanges(t.record)
+	reply := m.write(record, c, t.token)
+	m.tapChanges(record)
 	return reply
 }

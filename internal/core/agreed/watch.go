@@ -29,6 +29,21 @@ type RegionView struct {
 	// Settled is the time up to which it had every write, and Shown the vector of its copy of the key.
 	Settled hlc.Timestamp
 	Shown   hlc.Vector
+	// OthersShown has the same by key, for a transaction's keys after its first.
+	OthersShown map[string]hlc.Vector
+}
+
+// shownKeys has the vectors of a region's copies of a transaction's keys.
+type shownKeys struct {
+	first  hlc.Vector
+	others map[string]hlc.Vector
+}
+
+func (s shownKeys) of(key []byte) hlc.Vector {
+	if shown, found := s.others[string(key)]; found {
+		return shown
+	}
+	return s.first
 }
 
 // watchState must follow the merge of the offer that came with the view.
@@ -44,16 +59,16 @@ func (m *Machine) watchState(record *table.Record, view RegionView) command.Watc
 }
 
 // unchanged reports whether a transaction's watches all hold. A deadline up to overdue has come, marked or not.
-func (m *Machine) unchanged(record *table.Record, c *command.Command, shown hlc.Vector, overdue hlc.Timestamp) bool {
+func (m *Machine) unchanged(recordOf evaluate.Records, c *command.Command, shown shownKeys, overdue hlc.Timestamp) bool {
 	for _, watch := range c.Watches() {
 		state, valid := command.ParseWatchState(watch.State)
 		if !valid || state.History != m.doubtedIn {
 			return false
 		}
-		if m.floor > state.Settled && !shown.Within(state.Shown) {
+		if m.floor > state.Settled && !shown.of(watch.Key).Within(state.Shown) {
 			return false
 		}
-		content, written := summarize(record, overdue)
+		content, written := summarize(recordOf(watch.Key), overdue)
 		if content != state.Content {
 			return false
 		}

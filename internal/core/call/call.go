@@ -6,7 +6,6 @@
 package call
 
 import (
-	"bytes"
 	"cmp"
 	"time"
 
@@ -41,8 +40,7 @@ func (c *Call) FailAt(reason *command.Error, past command.Past) {
 func Answer(request *command.Request, reply []byte, seen command.Past, region hlc.Region) command.Response {
 	past := PastAfter(request, seen, region)
 	if reply[0] == '-' {
-		class, message, _ := bytes.Cut(bytes.TrimSpace(reply[1:]), []byte(" "))
-		return command.Response{Error: &command.Error{Class: command.Class(class), Message: string(message)}, Past: past}
+		return command.Response{Error: command.ErrorIn(reply), Past: past}
 	}
 	response := command.Response{Reply: reply, Past: past}
 	if request.Block > 0 {

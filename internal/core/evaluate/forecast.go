@@ -23,13 +23,11 @@ type forecast struct {
 	fieldBytes map[string]int
 }
 
-func forecastOf(record *table.Record, steps []command.Step) forecast {
+func forecastOf(record *table.Record, key []byte, steps []command.Step) forecast {
 	f := forecast{record: record, valueBytes: new(record.Cell("")).Size(), fieldBytes: map[string]int{}}
-	for _, step := range steps {
-		for index := range step.Commands {
-			f.addWork(&step.Commands[index])
-			f.addWritten(&step.Commands[index])
-		}
+	for c := range commandsOn(key, steps) {
+		f.addWork(c)
+		f.addWritten(c)
 	}
 	return f
 }

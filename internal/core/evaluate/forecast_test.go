@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // Every replica runs the steps in one event, so a costly transaction would stall a whole shard.
@@ -35,10 +36,14 @@ func TestStepsAreCountedByWhatTheyGoThroughThoughTheirRepliesAreShort(t *testing
 		rest := slices.Repeat([]command.Step{then}, c.times)
 		held := newRecord()
 		run(t, held, cell.Author{Stamp: 1}, c.first)
-		refusals := fmt.Sprint(evaluate.RefuseSteps(held, rest) != nil,
-			evaluate.RefuseSteps(newRecord(), append([]command.Step{first}, rest...)) != nil)
+		refusals := fmt.Sprint(evaluate.RefuseSteps(only(held), rest) != nil,
+			evaluate.RefuseSteps(only(newRecord()), append([]command.Step{first}, rest...)) != nil)
 		if refusals != fmt.Sprint(c.refused, c.refused) {
 			t.Errorf("%.12s and %d times %.20s: refused if the first came before, and if it is a step: %s", c.first, c.times, c.then, refusals)
 		}
 	}
+}
+
+func only(record *table.Record) evaluate.Records {
+	return func([]byte) *table.Record { return record }
 }

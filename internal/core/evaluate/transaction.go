@@ -2,6 +2,7 @@ package evaluate
 
 import (
 	"bytes"
+	"iter"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
@@ -23,7 +24,7 @@ const (
 
 var (
 	replyNotStrong = errorReply(command.WrongLevel, "transactions are strong only")
-	replyTooCostly = errorReply(command.Invalid, "this transaction could go through or add too much of its key, "+
+	replyTooCostly = errorReply(command.Invalid, "this transaction could go through or add too much of its keys, "+
 		"so it did nothing; send fewer or smaller commands at once")
 	replySkipped = errorReply(command.Invalid, "this read was skipped, since the transaction's replies had passed 8 MiB")
 	replyDropped = errorReply(command.Unknown, "this write was run, but the transaction's replies had passed 8 MiB")
@@ -40,44 +41,69 @@ func init() {
 	}
 }
 
-// stepsCost leaves out the bytes of the steps, which WriteCost counts for the whole.
-func stepsCost(record *table.Record, transaction *command.Command) (cost time.Duration) {
-	if transaction.Watching() {
+// Records gives the record of any of a transaction's keys, which is valid until the next call.
+type Records func(key []byte) *table.Record
+
+// stepsCost is for the first key. It leaves out the bytes of the steps, which WriteCost counts for the whole.
+func stepsCost(record *table.Record, transaction *command.Command) time.Duration {
+	return CostOnKey(record, transaction.Key, transaction.Steps(), transaction.Watching())
+}
+
+// CostOnKey returns what a transaction's steps and watches cost on one of its keys.
+func CostOnKey(record *table.Record, key []byte, steps []command.Step, watching bool) (cost time.Duration) {
+	if watching {
 		cost = ScanCost(record)
 	}
-	steps := transaction.Steps()
-	cost += times(min(forecastOf(new(table.Record), steps).work, mostTransactionWork), readByte) // on what they themselves write
-	for _, step := range steps {
-		for index := range step.Commands {
-			c := &step.Commands[index]
-			if c.Operation.Writes() {
-				cost += WriteCost(c) - MergeCost(0, c.Size()) + HeldCost(record, c)
-			} else {
-				cost += ReadCost(record, c)
-			}
+	cost += times(min(forecastOf(new(table.Record), key, steps).work, mostTransactionWork), readByte) // on what they themselves write
+	for c := range commandsOn(key, steps) {
+		if c.Operation.Writes() {
+			cost += WriteCost(c) - MergeCost(0, c.Size()) + HeldCost(record, c)
+		} else {
+			cost += ReadCost(record, c)
 		}
 	}
 	return cost
 }
 
-// RefuseSteps returns the reply for a transaction that must not begin on a key, or nil if it may. The reply may be
+func commandsOn(key []byte, steps []command.Step) iter.Seq[*command.Command] {
+	return func(visit func(*command.Command) bool) {
+		for _, step := range steps {
+			for index := range step.Commands {
+				if c := &step.Commands[index]; bytes.Equal(c.Key, key) && !visit(c) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// RefuseSteps returns the reply for a transaction that must not begin, or nil if it may. The reply may be
 // Crowded. No step can be taken back, so this goes by the most that each could do.
-func RefuseSteps(record *table.Record, steps []command.Step) []byte {
-	held, most := extentOf(record), forecastOf(record, steps)
-	fitsBeside := func(elements, size int) bool {
-		return most.added == 0 || (elements+most.added <= maxKeptElements && size+most.addedBytes <= command.MaxKeptBytes)
+func RefuseSteps(recordOf Records, steps []command.Step) (refusal []byte) {
+	work, addedBytes := 0, 0
+	for _, key := range command.KeysNamed(steps) {
+		record := recordOf(key)
+		held, most := extentOf(record), forecastOf(record, key, steps)
+		fitsBeside := func(elements, size int) bool {
+			return most.added == 0 || (elements+most.added <= maxKeptElements && size+most.addedBytes <= command.MaxKeptBytes)
+		}
+		work += most.work
+		addedBytes += most.addedBytes
+		switch {
+		case work > mostTransactionWork, addedBytes > command.MaxKeptBytes, !fitsBeside(held.live, held.liveBytes):
+			return replyTooCostly
+		case !fitsBeside(held.kept, held.keptBytes):
+			refusal = replyCrowded
+		}
 	}
-	switch {
-	case most.work > mostTransactionWork, !fitsBeside(held.live, held.liveBytes):
-		return replyTooCostly
-	case !fitsBeside(held.kept, held.keptBytes):
-		return replyCrowded
-	}
-	return nil
+	return refusal
 }
 
 // RunSteps returns a transaction's reply. It calls run for each command in order, and an error stops no other.
 func RunSteps(steps []command.Step, run func(*command.Command) []byte) []byte {
+	if len(steps) == 1 && len(steps[0].Commands) > 1 && steps[0].Gathers() {
+		return gatherAlone(steps[0].Commands, run)
+	}
 	reply := resp.AppendArray(make([]byte, 0, 16*(1+len(steps))), len(steps))
 	for index := range steps {
 		reply = appendStep(reply, &steps[index], run)
@@ -85,9 +111,28 @@ func RunSteps(steps []command.Step, run func(*command.Command) []byte) []byte {
 	return reply
 }
 
+// gatherAlone is RunSteps for an MGET with no other step, which has the limit that it would have outside a transaction.
+func gatherAlone(reads []command.Command, run func(*command.Command) []byte) []byte {
+	reply, gathered := resp.AppendArray(resp.AppendArray(nil, 1), len(reads)), 0
+	for index := range reads {
+		own := run(&reads[index])
+		if gathered += command.GatheredBytes(own); gathered > command.MaxGatheredBytes {
+			own = errorReply(command.ErrGatheredTooMuch.Class, command.ErrGatheredTooMuch.Message)
+		}
+		if isError(own) {
+			return append(resp.AppendArray(nil, 1), own...)
+		}
+		reply = append(reply, own...)
+	}
+	return reply
+}
+
 func appendStep(reply []byte, step *command.Step, run func(*command.Command) []byte) []byte {
 	if len(step.Commands) == 0 {
 		return append(reply, step.Reply...)
+	}
+	if step.Shape == command.IfNoneExist {
+		return append(reply, runIfNoneExist(step.Commands, run)...)
 	}
 	start, found := len(reply), int64(0)
 	if step.Gathers() {
@@ -113,6 +158,19 @@ func appendStep(reply []byte, step *command.Step, run func(*command.Command) []b
 }
 
 var replyOne = integerReply(1)
+
+// runIfNoneExist is MSETNX.
+func runIfNoneExist(sets []command.Command, run func(*command.Command) []byte) []byte {
+	for _, set := range sets {
+		if bytes.Equal(run(&command.Command{Operation: command.Exists, Key: set.Key}), replyOne) {
+			return integerReply(0)
+		}
+	}
+	for index := range sets {
+		run(&sets[index])
+	}
+	return replyOne
+}
 
 // runWithinBound never leaves out a write, whatever becomes of its reply.
 func runWithinBound(c *command.Command, replied int, run func(*command.Command) []byte) []byte {

@@ -47,6 +47,7 @@ const (
 	feedCommand
 	sweepCommand
 	redoCommand
+	bundleCommand
 	endOfCommands
 )
 
@@ -117,6 +118,8 @@ func (m *Machine) Apply(encoded []byte) error {
 		err = m.applyChain(r.Rest())
 	case publishCommand:
 		m.applyPublish(r)
+	case bundleCommand:
+		m.applyBundle(decodeBundle(r))
 	case coverCommand:
 		m.advance(r.Stamp(), r.Vector())
 	case receiveCommand:
@@ -195,9 +198,11 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 			m.Expect(store, r.Blob())
 		}
 	case publishCommand:
-		skipToPublished(r)
+		decodeBasis(r)
 		delta := *r
 		expectDelta(store, m.data.table.Expect(store, cell.KeyOf(r)), delta)
+	case bundleCommand:
+		m.expectBundle(store, decodeBundle(r))
 	case lapseCommand, sweepCommand, reclaimCommand:
 		r.Stamp()
 		m.expectKeys(store, r)
@@ -206,7 +211,10 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 		for records := wire.NewReader(DecodeBatch(r).Records); records.More() && m.data.table.Foresees(); {
 			record := wire.NewReader(records.Blob())
 			decodeStreamed(record)
-			m.data.table.Foresee(store, cell.KeyOf(record))
+			eachKey(*record, func(key []byte) bool {
+				m.data.table.Foresee(store, key)
+				return true
+			})
 		}
 	case foldCommand:
 		m.spans.expectFold(store, decodeSize(r))

@@ -30,6 +30,8 @@ type receipt struct {
 	returned once.List
 	// published marks a publication, for a purge.
 	published bool
+	// bundled is only for a publication too. It has the keys of a bundle (bundle.go).
+	bundled bundled
 }
 
 func receiptOf(attempt *once.Attempt, reply []byte) receipt {
@@ -45,6 +47,7 @@ func (c receipt) encode(w *wire.Writer) {
 		w.Blob(nil)
 		w.Byte(byte(c.orphans))
 		c.returned.Encode(w)
+		w.Raw(c.bundled)
 	}
 }
 
@@ -56,7 +59,7 @@ func decodeReceipt(r *wire.Reader) receipt {
 	if id := r.Blob(); len(id) > 0 {
 		return receipt{id: id, reply: r.Blob()}
 	}
-	return receipt{orphans: cell.Origins(r.Byte()), returned: once.DecodeList(r), published: true}
+	return receipt{orphans: cell.Origins(r.Byte()), returned: once.DecodeList(r), published: true, bundled: r.Rest()}
 }
 
 // filed is what the ledger holds for an id.

@@ -403,7 +403,7 @@ func TestReturnedIDsReachTheirRegionByStreamOrCopy(t *testing.T) {
 		lost.incrementOnce("nn", "destroyed")
 		offered := cell.Delta{Key: []byte("n"), Parts: []cell.Part{{Cell: lost.Record([]byte("n")).Cell("").Clone()}}}
 		receipts := lost.receiptsOf("n", func() { lost.incrementOnce("n", "destroyed") })
-		publisher.Apply(Publication{Delta: offered, StrongClock: lost.clock, Receipts: receipts}.Encode())
+		publisher.Apply(Publication{Delta: offered, Basis: Basis{StrongClock: lost.clock}, Receipts: receipts}.Encode())
 		bring(recovered, publisher)
 		for index, id := range []string{"saved", "unsaved", "destroyed"} {
 			if reply := recovered.incrementOnce("n", id); reply != fmt.Sprint(index+1) {

@@ -403,7 +403,7 @@ func TestEveryWideUseOfAColdCartWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
 			written := cell.Cell{}.Set(cell.Author{Origin: cell.Strong, Stamp: m.clock + 1}, []byte("w"))
 			outcome.Parts = append(outcome.Parts, cell.Part{Name: fmt.Sprintf("%s%08d", table.Fields, field), Cell: written})
 		}
-		if m.Apply(Publication{Delta: outcome, StrongClock: m.clock + 1}.Encode()); m.Outcome().Refused {
+		if m.Apply(Publication{Delta: outcome, Basis: Basis{StrongClock: m.clock + 1}}.Encode()); m.Outcome().Refused {
 			t.Error("the publication was refused")
 		}
 	})

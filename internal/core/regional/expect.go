@@ -20,7 +20,7 @@ func (m *Machine) Touch(encoded []byte) {
 			m.Touch(r.Blob())
 		}
 	case publishCommand:
-		skipToPublished(r)
+		decodeBasis(r)
 		m.data.table.Touch(cell.KeyOf(r))
 	}
 }
@@ -36,9 +36,6 @@ func peekWrite(r wire.Reader) (id, key []byte) {
 	}
 	return r.Blob(), command.KeyOf(&r)
 }
-
-// skipToPublished reads a publication up to its delta.
-func skipToPublished(r *wire.Reader) { _, _, _, _ = r.Vector(), r.Stamp(), r.Stamp(), r.Uint() }
 
 // expectWrite starts to fetch a local write's key, its id, and the rows that it needs of a large collection.
 func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {

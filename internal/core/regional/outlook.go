@@ -95,10 +95,13 @@ func (o *Outlook) Apply(encoded []byte) error {
 		for r.More() {
 			_ = o.Apply(r.Blob())
 		}
-	case publishCommand:
-		vector, _, strongClock := r.Vector(), r.Stamp(), r.Stamp()
-		o.depend(vector)
-		o.stamp(max(vector.Latest(), strongClock), stampsInWrite)
+	case publishCommand, bundleCommand:
+		basis, stamps := decodeBasis(r), stampsInWrite
+		if kind == bundleCommand {
+			stamps += r.Count() // each key may be marked
+		}
+		o.depend(basis.Vector)
+		o.stamp(max(basis.Vector.Latest(), basis.StrongClock), stamps)
 	case coverCommand:
 		o.stamp(r.Stamp(), 1)
 		o.depend(r.Vector())

@@ -130,6 +130,9 @@ func (r *repair) noteReplayedAhead() {
 }
 
 func (r *repair) stageWrite(write *queuedWrite) {
+	for delta, orphans := range write.receipt.bundled.deltas {
+		r.stageWrite(&queuedWrite{write.origin, write.streamed, delta, receipt{orphans: orphans, published: true}})
+	}
 	key, answered := write.delta.Key, write.receipt
 	record := r.staged.Record(key)
 	if len(write.delta.Parts) > 0 && record.Merge(write.delta.Parts, write.vector) {

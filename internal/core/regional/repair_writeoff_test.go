@@ -27,7 +27,7 @@ func TestARegionThatWasWrittenOffPublishesOnlyFromAStateThatKnowsOfThat(t *testi
 	m := servingMachine(t, ap)
 	publishes := func(writtenOff uint64) bool {
 		written := cell.Cell{}.Add(cell.Author{Origin: cell.Strong, Stamp: 1}, 1)
-		m.Apply(Publication{Delta: cell.Delta{Key: []byte("n"), Parts: []cell.Part{{Cell: written}}}, WrittenOff: writtenOff}.Encode())
+		m.Apply(Publication{Delta: cell.Delta{Key: []byte("n"), Parts: []cell.Part{{Cell: written}}}, Basis: Basis{WrittenOff: writtenOff}}.Encode())
 		return !m.Outcome().Refused
 	}
 	if m.Apply(WriteOff(WriteOffs{ap: 7})); publishes(0) || publishes(7) {

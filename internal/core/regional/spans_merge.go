@@ -100,7 +100,11 @@ func (m *Merge) add(stamp hlc.Timestamp, record []byte) {
 	// A break in the count tells of strays. An orphan's mark or receipt may be for the receiver's own ids,
 	// and so must be filed as soon as it shows.
 	countBreaks := m.Span.Number != 0 && write.number != m.Span.Number+1
-	if countBreaks || answered.orphans != 0 || len(answered.returned.Rows) > 0 {
+	orphans := answered.orphans
+	for _, ofKey := range answered.bundled.encoded {
+		orphans |= ofKey
+	}
+	if countBreaks || orphans != 0 || len(answered.returned.Rows) > 0 {
 		m.Obstacle = stamp
 		return
 	}
@@ -111,6 +115,9 @@ func (m *Merge) add(stamp hlc.Timestamp, record []byte) {
 		m.receipt.Raw(answered.reply)
 	}
 	m.merger.Add(m.delta, write.vector, m.receipt.Bytes)
+	for delta := range answered.bundled.deltas {
+		m.merger.Add(delta, write.vector, nil)
+	}
 	m.writes++
 	m.Span.Number = write.number
 	m.Span.Vector = write.vector

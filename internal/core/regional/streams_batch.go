@@ -48,7 +48,7 @@ func (b Batch) Readable() bool {
 		r := wire.NewReader(records.Blob())
 		decodeStreamed(r)
 		delta.DecodeIn(&room, r)
-		if decodeReceipt(r); r.Err() != nil {
+		if answered := decodeReceipt(r); r.Err() != nil || !answered.bundled.readable() {
 			return false
 		}
 	}

@@ -2,6 +2,7 @@ package regional
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,7 +17,7 @@ import (
 func (s *streams) eachHidden(origin hlc.Region, frontier hlc.Vector, visit func(key []byte) bool) {
 	s.queues[origin].Read(s.positions[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
 		r := wire.NewReader(record)
-		return decodeStreamed(r).vector.Without(s.region).Within(frontier) && visit(cell.KeyOf(r))
+		return decodeStreamed(r).vector.Without(s.region).Within(frontier) && eachKey(*r, visit)
 	})
 }
 
@@ -131,9 +132,10 @@ func (h *hiddenIndex) listMore(through hlc.Timestamp, couldMatter func(cell.Delt
 	}
 	examined, readBytes := 0, 0
 	h.queue.Read(h.through, func(stamp hlc.Timestamp, record []byte) bool {
-		var written cell.Delta
-		if written.Decode(wire.NewReader(cellsIn(record))); couldMatter(written) {
-			h.list(written.Key, stamp)
+		for _, written := range deltasIn(record) {
+			if couldMatter(written) {
+				h.list(written.Key, stamp)
+			}
 		}
 		h.through, h.bytes = stamp, h.bytes+len(record)
 		examined, readBytes = examined+1, readBytes+len(record)
@@ -153,7 +155,7 @@ func (h *hiddenIndex) list(key []byte, stamp hlc.Timestamp) {
 	hash := xxhash.Sum64(key)
 	h.unsifted[hash] = append(h.unsifted[hash], stamp)
 	h.order = append(h.order, listedWrite{hash, stamp})
-	h.full = len(h.order) == mostListed
+	h.full = len(h.order) >= mostListed
 }
 
 // SiftHidden drops a few more of the listed writes that do not matter. If such a write may have come to matter, the indexes must be freed.
@@ -170,9 +172,10 @@ func (s *streams) SiftHidden(through hlc.Vector, matters func(cell.Delta) bool) 
 		enough := max(0, len(index.order)-mostSifted)
 		index.queue.Read(index.order[0].stamp-1, func(stamp hlc.Timestamp, record []byte) bool {
 			if stamp == index.order[0].stamp {
-				var written cell.Delta
-				written.Decode(wire.NewReader(cellsIn(record)))
-				index.siftFirst(matters(written))
+				anyMatters := slices.ContainsFunc(deltasIn(record), matters)
+				for len(index.order) > 0 && stamp == index.order[0].stamp { // a bundle is listed for each key
+					index.siftFirst(anyMatters)
+				}
 			}
 			examined, readBytes = examined+1, readBytes+len(record)
 			return len(index.order) > enough && examined < mostExamined && readBytes < mostIndexedBytes
@@ -215,21 +218,21 @@ func (s *streams) mayHide(index *hiddenIndex, origin hlc.Region, from, through h
 	const mostDecodedBytes = 16 << 10
 	hides := false
 	examined, decodedBytes := 0, 0
-	mayMatter := func(record []byte) bool {
+	passes := func(encoded wire.Reader) bool {
 		if examined++; examined > mostExamined {
-			return true
-		}
-		encoded := cellsIn(record)
-		if !bytes.Equal(cell.KeyOf(wire.NewReader(encoded)), key) {
 			return false
 		}
-		if decodedBytes += len(encoded); decodedBytes > mostDecodedBytes {
+		if start := encoded; !bytes.Equal(cell.KeyOf(&start), key) {
 			return true
 		}
+		if decodedBytes += encoded.Remaining(); decodedBytes > mostDecodedBytes {
+			return false
+		}
 		var written cell.Delta
-		written.Decode(wire.NewReader(encoded))
-		return matters(written)
+		written.Decode(&encoded)
+		return !matters(written)
 	}
+	mayMatter := func(record []byte) bool { return !eachDelta(*wire.NewReader(cellsIn(record)), passes) }
 	search := func(after, last hlc.Timestamp) {
 		if after = max(after, from, s.positions[origin].Revealed); hides || after >= last {
 			return

@@ -69,9 +69,10 @@ func (s *streams) decodeRecord(origin hlc.Region, record []byte) *queuedWrite {
 
 // OwnWrite is a record of this region's stream.
 type OwnWrite struct {
-	cell.Delta
-	Stamp hlc.Timestamp
-	Size  int
+	// Deltas has several only for a bundle.
+	Deltas []cell.Delta
+	Stamp  hlc.Timestamp
+	Size   int
 	// Published means that it is the publication of a strong outcome.
 	Published bool
 }
@@ -84,6 +85,10 @@ func (s *streams) OwnWrites(after hlc.Timestamp, visit func(OwnWrite) bool) {
 		r := wire.NewReader(cellsIn(record))
 		written.Decode(r)
 		answered := decodeReceipt(r)
-		return visit(OwnWrite{written, stamp, len(record), s.isPublication(stamp, written, answered)})
+		deltas := []cell.Delta{written}
+		if len(answered.bundled) > 0 {
+			deltas = deltasIn(record)
+		}
+		return visit(OwnWrite{deltas, stamp, len(record), s.isPublication(stamp, written, answered)})
 	})
 }

@@ -58,7 +58,7 @@ func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(delta wire.Reader
 				return false
 			}
 			visited++
-			return visit(*r) && visited < mostVisited
+			return eachDelta(*r, visit) && visited < mostVisited
 		})
 	}
 }

@@ -60,9 +60,10 @@ func (t *Tap) Between(image *Image, cut hlc.Vector) (deltas []cell.Delta, err er
 	for _, write := range t.writes {
 		r := wire.NewReader(write.record)
 		if vector := decodeStreamed(r).vector; vector[write.origin] > image.Extent.Revealed[write.origin] && vector.Within(cut) {
-			var delta cell.Delta
-			if delta.Decode(r); len(delta.Parts) > 0 { // or the record is only for a receipt
-				deltas = append(deltas, delta)
+			for _, delta := range deltasIn(write.record) {
+				if len(delta.Parts) > 0 { // or the record is only for a receipt
+					deltas = append(deltas, delta)
+				}
 			}
 		}
 		r.Must()

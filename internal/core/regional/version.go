@@ -28,8 +28,11 @@ func (m *Machine) UseVersion(number version.Number) {
 
 // hasCommand reports whether the log's version has a kind of command. A later release must give the same answer.
 func (m *Machine) hasCommand(kind byte) bool {
+	if kind > redoCommand {
+		return kind < endOfCommands && m.version >= version.Fifth
+	}
 	if kind > feedCommand {
-		return kind < endOfCommands && m.version >= version.Fourth
+		return m.version >= version.Fourth
 	}
 	if kind > voidCommand {
 		return m.version >= version.Third

@@ -26,7 +26,7 @@ func TestTheFirstVersionsPublicationsAreToldFromItsWeakerWrites(t *testing.T) {
 	publish := func(key, name string, change func(cell.Cell, cell.Author) cell.Cell) {
 		by := cell.Author{Origin: cell.Strong, Stamp: m.LastWrite(ap) + 1}
 		parts := []cell.Part{{Name: name, Cell: change(m.Record([]byte(key)).Cell(name), by)}}
-		m.Apply(Publication{Delta: cell.Delta{Key: []byte(key), Parts: parts}, StrongClock: by.Stamp}.Encode())
+		m.Apply(Publication{Delta: cell.Delta{Key: []byte(key), Parts: parts}, Basis: Basis{StrongClock: by.Stamp}}.Encode())
 		want = append(want, true)
 	}
 	history := func() {

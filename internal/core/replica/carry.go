@@ -192,12 +192,12 @@ func (r *Replica) waitsToCarry(c *Call, wanted load) bool {
 
 // likelyLoad goes by the sizes of a key's two copies, since to compare them takes a copy of what one lacks.
 // A read's reply, or what it must publish, may be as large as the key.
-func likelyLoad(c *Call, ours, theirs *table.Record) load {
+func likelyLoad(c *Call, ours, theirs *table.Record, othersCopied int) load {
 	offered := max(0, ours.Size()-theirs.Size()) + c.Size()
 	if c.Operation.Writes() {
-		return loadOf(theirs.Size()-ours.Size(), offered)
+		return loadOf(theirs.Size()-ours.Size()+othersCopied, offered)
 	}
-	return loadOf(max(ours.Size(), theirs.Size()), offered)
+	return loadOf(max(ours.Size(), theirs.Size())+othersCopied, offered)
 }
 
 // carryReply reports whether there is room for a read's reply, which is larger than expected if the key has grown

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/call"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/timeline"
@@ -90,7 +89,7 @@ func (r *Replica) staleness(c *Call) *command.Error {
 			r.probeFor(c.FreshSince(c.BeganAt))
 			return errNoProof
 		}
-		r.sweepKey(&Call{Call: call.Call{Request: withProofAsToken(c.Request), Deadline: c.Deadline}})
+		r.sweepKey(withProofAsToken(c.Request), c.Deadline)
 	}
 	if r.freshEnough(c.Request) {
 		return nil

@@ -150,14 +150,13 @@ func (r *Replica) maySweepAlone() bool {
 	return anyOpen && r.strongLog.Committed() && r.regional.Fenced().Within(r.agreed.Fenced())
 }
 
-// sweepKey publishes a call's key if a gap holds the call up, since the sweep may be far from that key, or stopped.
-func (r *Replica) sweepKey(c *Call) {
-	if !r.gapMayHide(c.Request) || !r.agreedHasAllIn(c.Request) {
+// sweepKey publishes a request's key if a gap holds the request up, since the sweep may be far from that key, or stopped.
+func (r *Replica) sweepKey(asked *command.Request, deadline time.Duration) {
+	if !r.gapMayHide(asked) || !r.agreedHasAllIn(asked) {
 		return
 	}
 	opened, _ := r.regional.Gaps()
-	key, forAnyToken := string(c.Key), r.regional.Fenced().Within(r.agreed.Fenced())
-	deadline := c.Deadline
+	key, forAnyToken := string(asked.Key), r.regional.Fenced().Within(r.agreed.Fenced())
 	// A publication compares the key too, so that of a large one is given time enough for the next requests as well.
 	if check, large := r.gapChecks[key]; large {
 		if check.sweptUntil >= deadline {

@@ -26,7 +26,7 @@ var errOrphansAwaited = command.Errorf(command.NoQuorum,
 
 // mayLackStrongOrphan reports whether a strong request could overtake a write that the strong log has lost, and that survives in
 // a stream which this region has yet to reveal. Its offer would not bring that write, and so would not mark the key.
-func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Record) bool {
+func (r *Replica) mayLackStrongOrphan(key []byte, theirs *table.Record) bool {
 	if founding, _ := r.agreed.Accounts(); founding == 0 {
 		return false
 	}
@@ -34,7 +34,7 @@ func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Re
 	isLost := func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) }
 	others := r.region.Others()
 	return len(r.unaccounted()) > 0 || slices.ContainsFunc(others[:], func(origin hlc.Region) bool {
-		return r.regional.MayHide(origin, r.accounted()[origin], request.Key, isLost)
+		return r.regional.MayHide(origin, r.accounted()[origin], key, isLost)
 	})
 }
 

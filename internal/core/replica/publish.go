@@ -31,6 +31,10 @@ type outcome struct {
 // now holds. Its token then names only what is in this region, so a cut cannot
 // leave the client waiting.
 func (r *Replica) publish(c *Call, reply []byte) {
+	if len(c.otherKeys) > 0 {
+		r.publishEach(c, reply)
+		return
+	}
 	// A replica that has lost its seat will never serve again, but a repeat elsewhere publishes too.
 	// It may lose that in the strong log long before the other, which waits beside a vacant slot.
 	abandoned := func() bool {
@@ -38,7 +42,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 	}
 	await := r.waitlist.Await
 	theirHead, ourHead := r.agreed.Table().Known(c.Key), r.regional.Table().Known(c.Key)
-	if costlyToCompare(theirHead, ourHead) {
+	if costlyToCompare(theirHead, ourHead) || r.needsBundle(c) {
 		await = r.waitlist.Park // until the entry's other commands have been applied, so that one comparison serves them all
 		r.fetches++             // and no longer
 	}
@@ -64,28 +68,17 @@ func (r *Replica) publish(c *Call, reply []byte) {
 			retry(c, consensus.Dropped, errRepairing)
 			return
 		}
-		ours, theirs := r.regional.Record(c.Key), r.agreed.Record(c.Key)
-		lacking := regional.Publication{
-			Delta:  cell.Delta{Key: c.Key, Parts: r.compare(c.Key, theirs, ours)},
-			Vector: theirs.Vector(), Settled: r.regional.Settled(), StrongClock: r.agreed.Clock(), WrittenOff: r.agreed.WrittenOff()[r.region],
+		if r.needsBundle(c) {
+			r.publishBundle(c, reply)
+			return
 		}
+		ours, theirs := r.regional.Record(c.Key), r.agreed.Record(c.Key)
+		lacking := regional.Publication{Basis: r.basis(theirs.Vector()), Delta: cell.Delta{Key: c.Key, Parts: r.compare(c.Key, theirs, ours)}}
 		if r.regional.MayBringOrphans(lacking.Delta) {
 			lacking.Receipts = r.agreed.Receipts(r.State, c.Key)
 		}
 		result, shown := outcome{c, reply, lacking.Vector}, ours.Vector()
-		rested := r.restBefore(table.EffortToMerge(lacking.Delta.Parts))
-		r.enter(c, timeline.OtherRegions)
-		r.waitlist.Await(&c.Call, func() *command.Error {
-			// The sweep is no client, and is not worth passing a stopped shard for.
-			included := r.Frontier.Includes(result.vector) || (c.Level == command.Strong && r.Frontier.Await(result.vector))
-			if !included || !r.Received(result.vector) {
-				return errDraining
-			}
-			if !rested() {
-				return errRationed
-			}
-			return nil
-		}, func() {
+		r.whenPublishable(result, table.EffortToMerge(lacking.Delta.Parts), func() {
 			switch {
 			case len(lacking.Delta.Parts) == 0:
 				r.conclude(result, shown)
@@ -97,6 +90,29 @@ func (r *Replica) publish(c *Call, reply []byte) {
 			}
 		})
 	})
+}
+
+func (r *Replica) basis(agreedVector hlc.Vector) regional.Basis {
+	return regional.Basis{
+		Vector: agreedVector, Settled: r.regional.Settled(), StrongClock: r.agreed.Clock(), WrittenOff: r.agreed.WrittenOff()[r.region],
+	}
+}
+
+// whenPublishable runs next once the region has all that an outcome depends on. Effort is what it would take to merge.
+func (r *Replica) whenPublishable(result outcome, effort int, next func()) {
+	c, rested := result.call, r.restBefore(effort)
+	r.enter(c, timeline.OtherRegions)
+	r.waitlist.Await(&c.Call, func() *command.Error {
+		// The sweep is no client, and is not worth passing a stopped shard for.
+		included := r.Frontier.Includes(result.vector) || (c.Level == command.Strong && r.Frontier.Await(result.vector))
+		if !included || !r.Received(result.vector) {
+			return errDraining
+		}
+		if !rested() {
+			return errRationed
+		}
+		return nil
+	}, next)
 }
 
 // fewElements is as many as each of a burst of calls may go through by itself, and lightBytes as much. A call
@@ -133,6 +149,7 @@ func (r *Replica) poll() {
 	r.waitlist.Review(r.Clock.Elapsed())
 	r.polling = false
 	clear(r.comparisons)
+	r.bundler.found = nil
 }
 
 func (r *Replica) notServing() *command.Error {
@@ -163,23 +180,31 @@ func (r *Replica) share(lacking regional.Publication, result outcome) {
 
 func (r *Replica) submitPublications() {
 	for _, open := range r.publications {
-		const patience = 10 * regionalHeartbeat
-		encoded := open.Encode()
-		deadline := r.Clock.Elapsed() + patience + r.regionalLog.Slowness() + consensus.TimeToCarry(len(encoded))
-		for _, result := range open.outcomes {
-			deadline = min(deadline, result.call.Deadline)
-		}
 		r.Counters["publications"]++
-		r.regionalLog.Submit(encoded, deadline, func(proposed consensus.ProposalResult) { r.published(open, proposed) })
+		r.submitPublication(open.Encode(), open.outcomes, nil)
 	}
 	clear(r.publications)
 	r.publications = r.publications[:0]
 }
 
-func (r *Replica) published(done *publication, proposed consensus.ProposalResult) {
+// submitPublication answers some calls once a publication or a bundle is applied. It first calls shown, unless that is nil.
+func (r *Replica) submitPublication(encoded []byte, outcomes []outcome, shown func()) {
+	const patience = 10 * regionalHeartbeat
+	deadline := r.Clock.Elapsed() + patience + r.regionalLog.Slowness() + consensus.TimeToCarry(len(encoded))
+	for _, result := range outcomes {
+		deadline = min(deadline, result.call.Deadline)
+	}
+	r.regionalLog.Submit(encoded, deadline, func(proposed consensus.ProposalResult) { r.published(outcomes, proposed, shown) })
+}
+
+func (r *Replica) published(outcomes []outcome, proposed consensus.ProposalResult, shown func()) {
 	applied := r.regional.Outcome()
-	for _, result := range done.outcomes {
-		if proposed == consensus.Applied && !applied.Refused {
+	succeeded := proposed == consensus.Applied && !applied.Refused
+	if succeeded && shown != nil {
+		shown()
+	}
+	for _, result := range outcomes {
+		if succeeded {
 			r.conclude(result, applied.Vector)
 			continue
 		}

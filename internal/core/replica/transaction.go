@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -28,5 +30,6 @@ func (r *Replica) holdsAtBarrier(c *Call) bool {
 // outdated reports whether a watched transaction should take its offer again, since the region has changed the key
 // while it waited. One that already brings a write goes as it is, or a busy key would keep it from ever aborting.
 func (r *Replica) outdated(c *Call, view agreed.RegionView, bringsWrites bool) bool {
-	return c.Watching() && !bringsWrites && r.regional.Record(c.Key).Vector() != view.Shown
+	changed := func(key []byte) bool { return r.regional.Record(key).Vector() != view.OthersShown[string(key)] }
+	return c.Watching() && !bringsWrites && (r.regional.Record(c.Key).Vector() != view.Shown || slices.ContainsFunc(c.otherKeys, changed))
 }

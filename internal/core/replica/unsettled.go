@@ -80,7 +80,7 @@ var errUnsettled = command.Errorf(command.NoQuorum,
 
 // toSettle returns what a strong call must offer, so that the agreed state may be shown to it.
 // The region's copy may lack the deadline, and a lone voter could not mark it.
-func (r *Replica) toSettle(c *Call, ours, theirs *table.Record) (parts []cell.Part) {
+func (r *Replica) toSettle(c *Call, key []byte, ours, theirs *table.Record) (parts []cell.Part) {
 	// Either copy's deadline may be one that the other has ended.
 	merged := theirs.Cell("").DeadlineAfter(ours.Cell(""))
 	through := r.overdueAt(c.BeganAt)
@@ -93,7 +93,7 @@ func (r *Replica) toSettle(c *Call, ours, theirs *table.Record) (parts []cell.Pa
 		parts = append(parts, cell.Part{Cell: evaluate.MarkOf(theirs.Cell("").MergeLifetime(ours.Cell("")), through)})
 	}
 	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil &&
-		!r.hidesReprieve(c.Key, leftovers) && theirs.Cell("").Includes(ours.Cell("")) {
+		!r.hidesReprieve(key, leftovers) && theirs.Cell("").Includes(ours.Cell("")) {
 		parts = append(parts, evaluate.Sweep(theirs, leftovers)...)
 	}
 	return parts

@@ -143,7 +143,7 @@ func (r *Replica) serveRead(c *Call) bool {
 	case c.Step == command.ReadPinned:
 		r.whenCovered(c, func() { r.fetchAndRead(c) })
 	case r.regionalLog.Leads() && c.Level == command.Eventual && !r.hasEnoughFor(c.Request):
-		r.sweepKey(c)
+		r.sweepKey(c.Request, c.Deadline)
 		r.when(c, func() { r.fetchAndRead(c) }, func() *command.Error { return r.lacks(c.Request) })
 	case r.regionalLog.Leads():
 		r.Counters["reads that waited at the leader"]++
@@ -211,17 +211,31 @@ func (r *Replica) whenCovered(c *Call, next func()) {
 	r.enter(c, timeline.Token)
 	r.Clock.Observe(c.Past.Vector[r.region])
 	r.toCover = r.toCover.Join(c.Past.Vector)
-	r.sweepKey(c)
+	r.sweepKey(c.Request, c.Deadline)
+	var others []*command.Request
+	for _, key := range c.otherKeys {
+		others = append(others, onKey(c.Request, key))
+		r.sweepKey(others[len(others)-1], c.Deadline)
+	}
 	r.when(c, next, func() *command.Error {
-		if r.covers(c.Request) {
-			return nil
+		obstacle := r.uncovered(c.Request)
+		for _, other := range others {
+			obstacle = cmp.Or(obstacle, r.uncovered(other))
 		}
-		if obstacle := r.lacks(c.Request); obstacle != nil {
-			return obstacle
-		}
-		r.cover()
-		return errNoRegionalQuorum
+		return obstacle
 	})
+}
+
+// uncovered says why this replica does not cover a request's token for its key, if so, and does what it can to mend that.
+func (r *Replica) uncovered(request *command.Request) *command.Error {
+	if r.covers(request) {
+		return nil
+	}
+	if obstacle := r.lacks(request); obstacle != nil {
+		return obstacle
+	}
+	r.cover()
+	return errNoRegionalQuorum
 }
 
 // when runs next once there is no obstacle, unless this replica first becomes
@@ -290,7 +304,7 @@ func (r *Replica) serveWrite(c *Call) bool {
 	if !r.regionalLog.Leads() && r.gapMayHide(c.Request) { // the leader may have more of the strong log
 		return false
 	}
-	r.sweepKey(c)
+	r.sweepKey(c.Request, c.Deadline)
 	r.enter(c, timeline.Token)
 	r.when(c, func() { r.submitWrite(c) }, func() *command.Error { return r.lacks(c.Request) })
 	return true

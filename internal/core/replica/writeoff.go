@@ -177,20 +177,26 @@ func (r *Replica) findLostWrites() {
 	}
 	reached, readBytes, keys, effort := v.through, 0, 0, 0
 	r.regional.OwnWrites(v.checked, func(write regional.OwnWrite) bool {
-		if readBytes > 0 && (readBytes+write.Size > mostReadBytes || keys == roundKeys || effort >= table.EntryEffort) {
+		if readBytes > 0 && (readBytes+write.Size > mostReadBytes || keys >= roundKeys || effort >= table.EntryEffort) {
 			reached = write.Stamp - 1
 			return false
 		}
 		// One that was deleted and dropped counts as lost too. A purge is harmless, and these may be disks from before an earlier one.
 		if readBytes += write.Size; write.Published {
-			keys, effort = keys+1, effort+r.effortToCompare(write.Key)
-			record := r.agreed.Record(write.Key)
-			record.LookAheadTo(write.Parts)
-			if slices.ContainsFunc(write.Parts, func(part cell.Part) bool { return !record.Cell(part.Name).Includes(part.Cell) }) {
+			for _, delta := range write.Deltas {
+				keys, effort = keys+1, effort+r.effortToCompare(delta.Key)
+			}
+			if slices.ContainsFunc(write.Deltas, r.agreedLacks) {
 				v.lost++
 			}
 		}
 		return write.Stamp < v.through
 	})
 	v.checked = reached
+}
+
+func (r *Replica) agreedLacks(published cell.Delta) bool {
+	record := r.agreed.Record(published.Key)
+	record.LookAheadTo(published.Parts)
+	return slices.ContainsFunc(published.Parts, func(part cell.Part) bool { return !record.Cell(part.Name).Includes(part.Cell) })
 }

@@ -9,6 +9,8 @@
 //  4. Read each pinned key as of that past. It shows no write outside it and misses none inside, so this always ends.
 //     A value that was overdue when its key was pinned reads as expired. That depends on nothing but the value itself.
 //
+// An eventual MGET of one slot takes the same rounds, with no token, so that it shows no half of a transaction.
+//
 // A pin lives in one replica's memory. If any is lost, the rounds go back to 3.
 package snapshot
 
@@ -49,6 +51,11 @@ func (r *Rounds) Part(whole *command.Request, place int, key []byte) command.Req
 	part.Arguments = nil
 	if whole.WantsSnapshot() {
 		part.Step = command.Look
+		part.Level = command.Causal
+	}
+	if part.Level != whole.Level { // an eventual read is owed nothing, and must wait for nothing that it has not itself been shown
+		part.Past = command.Past{}
+		part.Bare = false
 	}
 	if r.round == looking {
 		return part
@@ -83,6 +90,8 @@ func (r *Rounds) Next(whole *command.Request, responses []command.Response, time
 			lostPin = true
 		case response.Error != nil:
 			return nil
+		case response.Coverage == nil && whole.Level == command.Eventual:
+			response.Coverage = &command.Coverage{}
 		case response.Coverage == nil && r.round != readingPinned:
 			response.Coverage = &command.Coverage{Covered: whole.Past.Vector} // as any causal read does
 		}
@@ -110,6 +119,14 @@ func (r *Rounds) Next(whole *command.Request, responses []command.Response, time
 		places[place] = place
 	}
 	return places
+}
+
+// PastAfter returns a client's past after an eventual MGET that was a snapshot, given the join of its responses' pasts.
+func PastAfter(whole *command.Request, shown command.Past) command.Past {
+	if shown.Vector.Within(whole.Past.Vector) {
+		return whole.Past
+	}
+	return whole.Past.Merge(shown)
 }
 
 func (r *Rounds) advance(responses []command.Response) {

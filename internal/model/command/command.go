@@ -31,7 +31,11 @@ type Command struct {
 	// splits before the core sees it. The keys are Arguments, and Key is empty.
 	Several bool
 	// Shape is only for the server that parsed the command, and is not encoded.
-	Shape        Shape
+	Shape Shape
+	// Sole is for that server too. It marks a transaction that was sent as its one step, and has that step's reply.
+	Sole bool
+	// OneSlot is for that server too. It marks an MGET whose keys a transaction could have written together.
+	OneSlot      bool
 	Key          []byte
 	Arguments    [][]byte
 	Number       int64

@@ -39,6 +39,9 @@ func (c *Command) ParseAs(syntax *Syntax, words [][]byte) *Error {
 	if !FitsArity(len(words), syntax.Arity) {
 		return WrongArity(syntax.Name)
 	}
+	if syntax.step != nil {
+		return c.parseSoleStep(syntax, words)
+	}
 	if syntax.Operation == WriteTransaction {
 		return c.parseAtomic(words[1:])
 	}

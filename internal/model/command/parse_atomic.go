@@ -5,8 +5,8 @@ import "bytes"
 // atomicSyntax describes the command that is a whole transaction in one request. It is not in the table, whose parsers it uses.
 var atomicSyntax = Syntax{
 	Name: "ATOMIC", Arity: -3, Keys: NoWord, Operation: WriteTransaction,
-	Usage:   "[WATCHED key watch], count command...",
-	Summary: "Run commands on one key as a transaction; each follows its count of words",
+	Usage:   "[WATCHED key watch...], count command...",
+	Summary: "Run commands on keys of one slot as a transaction; each follows its count of words",
 }
 
 var (
@@ -16,14 +16,17 @@ var (
 
 func (c *Command) parseAtomic(words [][]byte) (err *Error) {
 	var transaction Transaction
-	if bytes.EqualFold(words[0], []byte("WATCHED")) {
+	for len(words) > 0 && bytes.EqualFold(words[0], []byte("WATCHED")) {
 		if len(words) < 3 || len(words[1]) > MaxKeyBytes {
 			return errBadWatch
 		}
 		if _, ok := ParseWatchState(words[2]); !ok {
 			return errBadWatch
 		}
-		transaction.Watches = []Watch{{Key: words[1], State: words[2]}}
+		if len(transaction.Watches) == MaxKeys {
+			return errTooManyKeys
+		}
+		transaction.Watches = append(transaction.Watches, Watch{Key: words[1], State: words[2]})
 		words = words[3:]
 	}
 	for len(words) > 0 {

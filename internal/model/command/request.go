@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -132,3 +133,9 @@ func Errorf(class Class, format string, arguments ...any) *Error {
 }
 
 func (e *Error) Error() string { return string(e.Class) + " " + e.Message }
+
+// ErrorIn returns the error that a reply holds, which must begin with a minus sign.
+func ErrorIn(reply []byte) *Error {
+	class, message, _ := bytes.Cut(bytes.TrimSpace(reply[1:]), []byte(" "))
+	return &Error{Class: Class(class), Message: string(message)}
+}

@@ -40,9 +40,9 @@ const LongestPin = 10 * time.Second
 // ErrPinLost answers a ReadPinned whose pin is gone. A client sees it only if there is no time to pin again.
 var ErrPinLost = Errorf(Overloaded, "a replica could not hold a key's past for this MGET; retry")
 
-// WantsSnapshot reports whether the request is a causal MGET of more than one key.
+// WantsSnapshot reports whether the request is an MGET of more than one key that is causal, or eventual and of one slot.
 func (q *Request) WantsSnapshot() bool {
-	return q.Several && q.Operation == Get && q.Level == Causal && len(q.Arguments) > 1
+	return q.Several && q.Operation == Get && (q.Level == Causal || q.Level == Eventual && q.OneSlot) && len(q.Arguments) > 1
 }
 
 func (p Pin) encode(w *wire.Writer) {

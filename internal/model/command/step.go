@@ -25,7 +25,10 @@ func ParseStep(words [][]byte) (Step, *Error) {
 	if syntax == nil {
 		return Step{}, unknownCommand(words[0])
 	}
-	if !syntax.Operation.mayBeStep() {
+	if syntax.step != nil {
+		return parseOwnStep(syntax, words)
+	}
+	if !syntax.Operation.mayBeStep() || syntax.Operation == GetWatch { // only ReadEach makes a step of that
 		return Step{}, NotAStep(syntax.Name)
 	}
 	var c Command
@@ -33,21 +36,30 @@ func ParseStep(words [][]byte) (Step, *Error) {
 	switch {
 	case err == nil:
 	case FitsArity(len(words), syntax.Arity) && failsWhenRun(err, syntax):
-		return Step{Reply: resp.AppendError(nil, string(err.Class), err.Message)}, nil
+		return failingStep(err), nil
 	default:
 		return Step{}, err
 	}
 	if !c.Several {
 		return Step{Commands: []Command{c}, Shape: c.Shape}, nil
 	}
+	if !inOneSlot(c.Arguments) {
+		return Step{}, ErrCrossSlot
+	}
+	return stepOnEach(&c), nil
+}
+
+// stepOnEach returns the step for a command that is marked Several.
+func stepOnEach(c *Command) Step {
 	step := Step{Shape: c.Shape}
 	for _, key := range c.Arguments {
 		step.Commands = append(step.Commands, Command{Operation: c.Operation, Key: key})
 	}
-	if CheckTogether(c.Arguments) == ErrCrossSlot {
-		return Step{}, ErrCrossSlot
-	}
-	return step, nil
+	return step
+}
+
+func failingStep(err *Error) Step {
+	return Step{Reply: resp.AppendError(nil, string(err.Class), err.Message)}
 }
 
 // NotAStep is the error for a command that exists, but not inside a transaction.
@@ -66,7 +78,7 @@ func failsWhenRun(err *Error, syntax *Syntax) bool {
 }
 
 func (o Operation) mayBeStep() bool {
-	return !o.SpansShard() && !o.WeakOnly() && !o.IsTransaction() && o != GetWatch
+	return !o.SpansShard() && !o.WeakOnly() && !o.IsTransaction()
 }
 
 // Gathers reports whether the step's reply is an array with that of each command, as from MGET.

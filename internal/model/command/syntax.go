@@ -15,6 +15,8 @@ type Syntax struct {
 	Operation Operation
 	// parse fills in the command from the words after the key. It is nil if those are none, or are all keys.
 	parse func(c *Command, words [][]byte) *Error
+	// step, unless nil, reads the words after the name of a command that is always a step, if only of its own transaction.
+	step func(words [][]byte) (Step, *Error)
 }
 
 // KeyPlaces says which of the words after a command's name are keys.
@@ -25,6 +27,7 @@ const (
 	FirstWord KeyPlaces = iota
 	EveryWord
 	NoWord
+	EverySecondWord
 )
 
 // Shape says how the core's reply, which is in RESP2, becomes the client's. An error never changes.
@@ -49,6 +52,8 @@ const (
 	ScoredList
 	// ScoredMember is an array of one member and its score, or of nothing. In RESP3 the score is a double.
 	ScoredMember
+	// IfNoneExist is only for a step. Its commands run, and it gives 1, unless any of their keys exists.
+	IfNoneExist
 )
 
 // Syntaxes lists every data command. It is read-only.
@@ -64,7 +69,7 @@ func listSyntaxes() []Syntax {
 			all = append(all, syntax)
 		}
 	}
-	return append(all, atomicSyntax)
+	return append(all, atomicSyntax, setManySyntax, setManyNewSyntax)
 }
 
 func indexSyntaxes() map[string]*Syntax {

@@ -66,7 +66,7 @@ func TestTheRowsAreConsistent(t *testing.T) {
 			t.Errorf("%s can be sent with no word after it, and Parse takes that for the key", syntax.Name)
 		}
 		hasOtherWords := syntax.Arity != 2 && syntax.Keys != EveryWord && syntax.Name != "ATOMIC"
-		if hasOtherWords && syntax.parse == nil {
+		if hasOtherWords && syntax.parse == nil && syntax.step == nil {
 			t.Errorf("%s has no parser, and would drop its arguments", syntax.Name)
 		}
 	}
@@ -112,6 +112,7 @@ func TestWhateverIsParsedSurvivesEncoding(t *testing.T) {
 // describe gives what the core may look at.
 func describe(c Command) string {
 	c.Shape = Plain
+	c.Sole = false
 	if c.Operation != IncrementBounded {
 		c.Lower = 0
 		c.Upper = 0

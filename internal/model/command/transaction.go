@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/quayside/tidemark/internal/model/slot"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
@@ -14,10 +13,13 @@ import (
 // the least version that has all of those steps.
 //
 // Steps are stored parsed, so the parser is no part of the log's format. Each step and each watch names its own key,
-// although Transaction.Command allows only one for now. agreed/transaction.go says how they are run.
+// and all are of one slot. agreed/transaction.go says how they are run.
 
 // MaxSteps bounds the commands of a transaction. One that names its key several times counts as so many.
 const MaxSteps = 1000
+
+// MaxKeys bounds the distinct keys of a transaction and its watches.
+const MaxKeys = 128
 
 // CrossSlot is the class of ErrCrossSlot.
 const CrossSlot Class = "CROSSSLOT"
@@ -26,7 +28,7 @@ const CrossSlot Class = "CROSSSLOT"
 var ErrCrossSlot = Errorf(CrossSlot, "Keys in request don't hash to the same slot")
 
 var (
-	errSecondKey           = Errorf(Invalid, "a transaction and its WATCH may name only one key, even within a slot")
+	errTooManyKeys         = Errorf(Invalid, "a transaction and its WATCH may name only %d keys", MaxKeys)
 	errTransactionTooLarge = Errorf(Invalid, "transaction is too large: the limits are %d commands, %d bytes and %d words",
 		MaxSteps, MaxCommandBytes, MaxWords)
 )
@@ -101,17 +103,52 @@ func (t *Transaction) Command() (Command, *Error) {
 	return c, nil
 }
 
-// CheckTogether refuses keys that no one transaction may use.
-func CheckTogether(keys [][]byte) (refusal *Error) {
+// CheckTogether refuses keys that no one transaction may use. They may repeat.
+func CheckTogether(keys [][]byte) *Error {
+	if !inOneSlot(keys) {
+		return ErrCrossSlot
+	}
+	var distinct [][]byte
 	for _, key := range keys {
-		if slot.Of(key) != slot.Of(keys[0]) {
-			return ErrCrossSlot
-		}
-		if !bytes.Equal(key, keys[0]) {
-			refusal = errSecondKey
+		if distinct = including(distinct, key); len(distinct) > MaxKeys {
+			return errTooManyKeys
 		}
 	}
-	return refusal
+	return nil
+}
+
+func including(keys [][]byte, key []byte) [][]byte {
+	if slices.ContainsFunc(keys, func(held []byte) bool { return bytes.Equal(held, key) }) {
+		return keys
+	}
+	return append(keys, key)
+}
+
+// KeysNamed returns the distinct keys of some steps, in the order of their first use.
+func KeysNamed(steps []Step) (keys [][]byte) {
+	for _, step := range steps {
+		for index := range step.Commands {
+			keys = including(keys, step.Commands[index].Key)
+		}
+	}
+	return keys
+}
+
+// KeysOf returns the distinct keys of a transaction and its watches, given its Steps. Its own Key is the first.
+func (c *Command) KeysOf(steps []Step) [][]byte {
+	keys := KeysNamed(steps)
+	for _, watch := range c.Watches() {
+		keys = including(keys, watch.Key)
+	}
+	return including(keys, c.Key)
+}
+
+// OtherKeys returns those of a transaction after its first, and nothing for any other command.
+func (c *Command) OtherKeys() [][]byte {
+	if !c.Operation.IsTransaction() {
+		return nil
+	}
+	return c.KeysOf(c.Steps())[1:]
 }
 
 // IsTransaction reports whether the operation has steps.
@@ -154,19 +191,39 @@ func (c *Command) wellFormed() bool {
 	if len(c.Arguments) == 0 {
 		return false
 	}
-	valid := !slices.ContainsFunc(c.Watches(), func(watch Watch) bool { return !bytes.Equal(watch.Key, c.Key) })
+	var keys [][]byte
 	commands := 0
 	var step Step
 	for _, encoded := range c.Arguments[1:] {
 		stepReader := wire.NewReader(encoded)
 		step.decode(stepReader)
 		commands += max(1, len(step.Commands))
-		valid = valid && stepReader.Err() == nil && !slices.ContainsFunc(step.Commands, c.cannotHold)
+		if stepReader.Err() != nil || commands > MaxSteps || slices.ContainsFunc(step.Commands, c.cannotHold) {
+			return false
+		}
+		for index := range step.Commands {
+			keys = append(keys, step.Commands[index].Key)
+		}
 	}
-	return valid && commands <= MaxSteps
+	for _, watch := range c.Watches() {
+		keys = append(keys, watch.Key)
+	}
+	return len(keys) == 0 || bytes.Equal(keys[0], c.Key) && CheckTogether(keys) == nil
 }
 
 func (c *Command) cannotHold(step Command) bool {
 	writesInRead := step.Operation.Writes() && !c.Operation.Writes()
-	return writesInRead || !bytes.Equal(step.Key, c.Key) || int64(step.LeastVersion()) > c.Number
+	watchInWrite := step.Operation == GetWatch && c.Operation.Writes()
+	return writesInRead || watchInWrite || int64(step.LeastVersion()) > c.Number
+}
+
+// ReadEach returns the transaction that runs one read, which has no arguments, on each of some keys.
+func ReadEach(operation Operation, keys [][]byte) (Command, *Error) {
+	var t Transaction
+	for _, key := range keys {
+		if err := t.Add(Step{Commands: []Command{{Operation: operation, Key: key}}}); err != nil {
+			return Command{}, err
+		}
+	}
+	return t.Command()
 }

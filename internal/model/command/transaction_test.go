@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -58,15 +59,17 @@ func TestWhatNoTransactionMayHave(t *testing.T) {
 		"3 DEL a b":                             "CROSSSLOT",
 		"2 GET {a}1 2 GET {a}2 2 GET b":         "CROSSSLOT",
 		"WATCHED a " + someWatch() + " 2 GET b": "CROSSSLOT",
-		"2 GET {a}1 2 INCR {a}2":                "ERR a transaction and its WATCH may name only one key",
-		"3 MGET {a}1 {a}2":                      "ERR a transaction and its WATCH may name only one key",
-		"WATCHED a nonsense 2 GET a":            "ERR WATCHED must",
-		"3 GET a":                               "ERR each command",
-		"0 2 GET a":                             "ERR each command",
-		"1 GET 2 GET a":                         "ERR wrong number",
-		"2 LPOP a":                              "ERR ATOMIC takes only data commands",
-		"2 SCAN 0":                              "ERR 'scan' cannot",
-		"3 XFOLLOW a 0":                         "ERR 'xfollow' cannot",
+		"5 MSET a 1 b 2":                        "CROSSSLOT",
+		"2 GETWATCH a":                          "ERR 'getwatch' cannot",
+		readsOfKeys(MaxKeys + 1):                "ERR a transaction and its WATCH may name only 128 keys",
+		"WATCHED {a} " + someWatch() + " " + readsOfKeys(MaxKeys): "ERR a transaction and its WATCH may name only 128 keys",
+		"WATCHED a nonsense 2 GET a":                              "ERR WATCHED must",
+		"3 GET a":                                                 "ERR each command",
+		"0 2 GET a":                                               "ERR each command",
+		"1 GET 2 GET a":                                           "ERR wrong number",
+		"2 LPOP a":                                                "ERR ATOMIC takes only data commands",
+		"2 SCAN 0":                                                "ERR 'scan' cannot",
+		"3 XFOLLOW a 0":                                           "ERR 'xfollow' cannot",
 		"3 SET a " + strings.Repeat("v", MaxValueBytes+1):                        "ERR value is too large",
 		strings.Repeat("2 INCR a ", MaxSteps) + "2 GET a":                        "ERR transaction is too large",
 		strings.Repeat("3 SET a "+strings.Repeat("v", 1<<20)+" ", 4) + "2 GET a": "ERR transaction is too large",
@@ -75,6 +78,14 @@ func TestWhatNoTransactionMayHave(t *testing.T) {
 			t.Errorf("%.50s gives %v, want %s", line, err, want)
 		}
 	}
+}
+
+func readsOfKeys(count int) string {
+	var steps []string
+	for number := range count {
+		steps = append(steps, "2 GET {a}"+strconv.Itoa(number))
+	}
+	return strings.Join(steps, " ")
 }
 
 // A log must refuse whatever a damaged or hostile peer makes of a transaction, or else be able to run it.

@@ -167,9 +167,12 @@ func (c *Copy) replay(layout *topology.Map, shard topology.ShardID) (*shardCopy,
 		return nil, err
 	}
 	s.regional.OwnWrites(0, func(write regional.OwnWrite) bool {
-		for _, part := range write.Parts {
-			if write.Published {
-				s.unconfirmed[table.Place(write.Key, part.Name)] = true
+		if !write.Published {
+			return true
+		}
+		for _, delta := range write.Deltas {
+			for _, part := range delta.Parts {
+				s.unconfirmed[table.Place(delta.Key, part.Name)] = true
 			}
 		}
 		return true

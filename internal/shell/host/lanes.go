@@ -23,12 +23,17 @@ const (
 	LanesVariable = "TIDEMARK_LANES"
 	// CoresVariable names the one by which a local cluster gives each node its share of the machine.
 	CoresVariable = "TIDEMARK_CORES"
+	// SeveralKeysVariable names the one that turns on server.Config.SeveralKeys, if it is 1.
+	SeveralKeysVariable = "TIDEMARK_SEVERAL_KEYS"
 	// coresPerLane leaves the rest for clients' connections, checkpoints, compactions and the kernel.
 	coresPerLane = 2
 )
 
 // braids is the switch for node.Limits.Braids.
 func braids() bool { return os.Getenv("TIDEMARK_BRAIDS") != "" }
+
+// severalKeys is the switch for server.Config.SeveralKeys.
+func severalKeys() bool { return os.Getenv(SeveralKeysVariable) == "1" }
 
 // lane runs one of the core's lanes, with a loop of its own.
 type lane struct {

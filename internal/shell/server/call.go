@@ -68,7 +68,7 @@ type call struct {
 	readAt   time.Duration // on the server's clock; zero unless the call is for the backend
 	queued   time.Duration // how long it may have been in the socket before that
 	pipeline *pipeline
-	watch    *watch // that a WATCH is to fill in
+	watches  []*watch // that a WATCH is to fill in
 	next     *call
 
 	// These outlast reuse, so that a read allocates nothing.

@@ -43,7 +43,7 @@ func describeData(syntax command.Syntax) description {
 	if syntax.Operation.Writes() {
 		d.flags = "write"
 	}
-	if syntax.Operation.IsTransaction() {
+	if syntax.Operation.IsTransaction() && syntax.Keys == command.NoWord {
 		d.flags += " movablekeys"
 	}
 	if keyType := syntax.Operation.KeyType(); keyType != keytype.None {
@@ -53,6 +53,9 @@ func describeData(syntax command.Syntax) description {
 	case command.FirstWord:
 		d.firstKey = 1
 		d.lastKey = 1
+	case command.EverySecondWord:
+		d.firstKey = 1
+		d.lastKey = -1
 	case command.EveryWord:
 		d.firstKey = 1
 		d.lastKey = -1
@@ -111,11 +114,15 @@ func commandKeys(words [][]byte) ([]byte, *command.Error) {
 	if syntax.Keys == command.FirstWord {
 		keys = keys[:1]
 	}
+	return keysReply(keys), nil
+}
+
+func keysReply(keys [][]byte) []byte {
 	reply := resp.AppendArray(nil, len(keys))
 	for _, key := range keys {
 		reply = resp.AppendBulk(reply, key)
 	}
-	return reply, nil
+	return reply
 }
 
 func transactionKeys(words [][]byte) ([]byte, *command.Error) {
@@ -123,7 +130,7 @@ func transactionKeys(words [][]byte) ([]byte, *command.Error) {
 	if err != nil {
 		return nil, err
 	}
-	return resp.AppendBulk(resp.AppendArray(nil, 1), transaction.Key), nil
+	return keysReply(transaction.KeysOf(transaction.Steps())), nil
 }
 
 func (c *connection) commandInfo(chosen []description) []byte {
@@ -137,6 +144,9 @@ func (c *connection) commandInfo(chosen []description) []byte {
 		reply = resp.AppendInteger(reply, int64(d.arity))
 		reply = appendFlags(reply, strings.Fields(d.flags))
 		step := min(d.firstKey, 1)
+		if syntax := command.SyntaxNamed([]byte(d.name)); syntax != nil && syntax.Keys == command.EverySecondWord {
+			step = 2
+		}
 		for _, number := range []int64{d.firstKey, d.lastKey, step} {
 			reply = resp.AppendInteger(reply, number)
 		}

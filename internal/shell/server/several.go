@@ -11,17 +11,10 @@ import (
 	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
-const (
-	// maxGatheredBytes bounds the values in one reply to MGET.
-	maxGatheredBytes = 16 << 20
-	// batchKeys is how many of a command's keys the backend has at once, so that one command cannot crowd out all others.
-	batchKeys = 1000
-)
+// batchKeys is how many of a command's keys the backend has at once, so that one command cannot crowd out all others.
+const batchKeys = 1000
 
-var (
-	errReplyTooLarge = command.Errorf(command.Invalid, "the reply would be over %d bytes; ask for fewer keys", maxGatheredBytes)
-	errKeysLeft      = command.Errorf(command.Overloaded, "the time ran out before every key had had its turn; retry with a longer TIMEOUT, or fewer keys")
-)
+var errKeysLeft = command.Errorf(command.Overloaded, "the time ran out before every key had had its turn; retry with a longer TIMEOUT, or fewer keys")
 
 // gathering runs a command on several keys. The backend gets an ordinary
 // request for each key, all with the command's level, token, ONCE id and
@@ -131,7 +124,7 @@ func (g *gathering) beginRound(timeLeft time.Duration) {
 	for _, index := range g.unsent {
 		replaced := g.responses[index]
 		g.responses[index] = command.Response{}
-		g.gathered -= valueBytes(replaced.Reply)
+		g.gathered -= command.GatheredBytes(replaced.Reply)
 		c.gathered -= replyBytes(replaced)
 		c.pipeline.memory.refund(replyBytes(replaced))
 	}
@@ -142,14 +135,14 @@ func (g *gathering) keep(index int, response command.Response) (last bool) {
 	p := g.call.pipeline
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	g.gathered += valueBytes(response.Reply)
+	g.gathered += command.GatheredBytes(response.Reply)
 	switch size := replyBytes(response); {
 	case p.aborted:
 		g.starved = true
 	case g.call.request.Operation.Writes():
 		g.responses[index] = response // it is small, and paid for
-	case g.gathered > maxGatheredBytes:
-		g.responses[index], g.refused = command.Response{Error: errReplyTooLarge, Past: response.Past}, true
+	case g.gathered > command.MaxGatheredBytes:
+		g.responses[index], g.refused = command.Response{Error: command.ErrGatheredTooMuch, Past: response.Past}, true
 	case size == 0 || p.charge(size, g.call == p.head):
 		g.responses[index] = response
 		g.call.gathered += size
@@ -161,13 +154,6 @@ func (g *gathering) keep(index int, response command.Response) (last bool) {
 	}
 	g.waiting--
 	return g.waiting == 0
-}
-
-// valueBytes returns the size of the value in one key's reply, without its framing.
-func valueBytes(reply []byte) int {
-	const lineEnd = "\r\n"
-	_, content, _ := bytes.Cut(reply, []byte(lineEnd))
-	return max(len(content)-len(lineEnd), 0)
 }
 
 // postpone skips a key whose value would only be thrown away.
@@ -227,6 +213,9 @@ func combine(request *command.Request, responses []command.Response) command.Res
 		if string(response.Reply) == ":1\r\n" {
 			count++
 		}
+	}
+	if request.OneSlot && request.Level == command.Eventual { // whose keys were read with no token
+		past = snapshot.PastAfter(request, past)
 	}
 	if err := failureOf(request, responses); err != nil {
 		// These tell of what a key holds, or that some have been deleted. A refusal tells of nothing.

@@ -69,7 +69,7 @@ func TestAnMGETMayHaveExactlyItsLimitOfValues(t *testing.T) {
 	client := start(t, Limits{}, func(call Call) {
 		call.Done(command.Response{Reply: resp.AppendBulk(nil, []byte(values[string(call.Request.Key)]))})
 	}).dial()
-	full := "CAUSAL - MGET" + strings.Repeat(" large", maxGatheredBytes/command.MaxValueBytes)
+	full := "CAUSAL - MGET" + strings.Repeat(" large", command.MaxGatheredBytes/command.MaxValueBytes)
 	client.script(full+" empty", "[[v…", full+" byte", "(error) ERR the reply would be over …")
 }
 

@@ -2,11 +2,12 @@ package server
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/quayside/tidemark/internal/model/command"
 )
 
-// WATCH is a GETWATCH whose reply the connection keeps for its EXEC.
+// WATCH is a GETWATCH of each key, whose replies the connection keeps for its EXEC.
 
 var (
 	errWatchInMulti = command.Errorf(command.Invalid, "WATCH inside MULTI is not allowed")
@@ -15,7 +16,7 @@ var (
 
 var watchSyntax = command.Syntax{
 	Name: "WATCH", Arity: -2, Keys: command.EveryWord, Operation: command.GetWatch,
-	Usage: "key", Summary: "Have the next EXEC do nothing if this key changes",
+	Usage: "key...", Summary: "Have the next EXEC do nothing if any of these keys changes",
 }
 
 // syntaxNamed is command.SyntaxNamed, but knows WATCH too.
@@ -27,7 +28,7 @@ func syntaxNamed(name []byte) *command.Syntax {
 	return syntax
 }
 
-// watch is the first WATCH since the last transaction, unless that failed and another followed it.
+// watch is the first WATCH of a key since the last transaction, unless that failed and another followed it.
 // The pipeline's mutex guards all but its key, until it is answered.
 type watch struct {
 	key      []byte
@@ -36,56 +37,109 @@ type watch struct {
 	failure  *command.Error
 }
 
-func (w *watch) conclude(response command.Response) {
-	w.answered = true
-	w.failure = response.Error
-	if response.Error == nil {
-		size, rest := cutHeader(response.Reply)
-		w.state = bytes.Clone(rest[:size])
+// failedForNow reports whether the key could not be read for the moment.
+func (w *watch) failedForNow() bool {
+	passing := []command.Class{command.NoQuorum, command.Behind, command.Overloaded, command.Unknown}
+	return w.failure != nil && slices.Contains(passing, w.failure.Class)
+}
+
+func concludeWatches(watches []*watch, response command.Response) {
+	states := response.Reply
+	if len(watches) > 1 && response.Error == nil {
+		_, states = cutHeader(states)
+	}
+	for _, w := range watches {
+		w.answered = true
+		if w.failure = response.Error; w.failure == nil {
+			size, rest := cutHeader(states)
+			w.state = bytes.Clone(rest[:size])
+			_, states = cutValue(states)
+		}
 	}
 }
 
-// parseWatch reads a WATCH. A second one on the key changes nothing, since a write after the first must still count.
-func (c *connection) parseWatch(call *call, words [][]byte) *command.Error {
+// parseWatch reads a WATCH. A second one on a key changes nothing, since a write after the first must still count.
+func (c *connection) parseWatch(call *call, words [][]byte) (err *command.Error) {
 	if !command.FitsArity(len(words), watchSyntax.Arity) {
 		return command.WrongArity(watchSyntax.Name)
 	}
-	keys, watching := words[1:], c.isWatching()
-	if watching {
-		keys = append([][]byte{c.transaction.watch.key}, keys...)
+	named := words[1:]
+	var all, fresh [][]byte
+	for _, w := range c.watchesBeside(named) {
+		all = append(all, w.key)
 	}
-	if err := command.CheckTogether(keys); err != nil {
+	if err := command.CheckTogether(slices.Concat(all, named)); err != nil {
 		return err
 	}
-	if err := call.request.Parse([][]byte{[]byte("GETWATCH"), keys[0]}); err != nil {
-		return err
+	for _, key := range named {
+		if !slices.ContainsFunc(all, func(held []byte) bool { return bytes.Equal(held, key) }) {
+			all, fresh = append(all, key), append(fresh, key)
+		}
+	}
+	if len(all) > 1 && !c.server.config.SeveralKeys {
+		return errSecondKey
+	}
+	for _, key := range fresh {
+		if err := call.request.Parse([][]byte{[]byte("GETWATCH"), key}); err != nil {
+			return err
+		}
+		call.watches = append(call.watches, &watch{key: bytes.Clone(key)})
+	}
+	switch len(fresh) {
+	case 0:
+		err = call.request.Parse([][]byte{[]byte("GETWATCH"), named[0]})
+	case 1:
+	default:
+		call.request.Command, err = command.ReadEach(command.GetWatch, fresh)
 	}
 	call.request.Shape = command.OK
-	if !watching {
-		call.watch = &watch{key: bytes.Clone(keys[0])}
-	}
-	return nil
+	return err
 }
 
-// start hands a call to the pipeline. A WATCH that gets so far takes the place of any that failed or was refused.
-// Some libraries send no UNWATCH after those, and give the connection to their next caller.
+// watchesBeside returns those that stay when some more keys are watched.
+//
+// Some libraries send no UNWATCH after a failure, and give the connection to their next caller. So a failed watch stays only
+// if the same transaction may count on it. If the connection was watching nothing, that takes a failure that will pass.
+func (c *connection) watchesBeside(keys [][]byte) []*watch {
+	watching := c.isWatching()
+	return slices.DeleteFunc(slices.Clone(c.transaction.watches), func(w *watch) bool {
+		again := slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, w.key) })
+		counts := watching || w.failedForNow() && c.server.mayJoin(w.key, keys[0])
+		return w.failure != nil && (again || !counts)
+	})
+}
+
+// start hands a call to the pipeline. A WATCH that gets so far, on a connection that was watching nothing, takes the place of any that was refused.
 func (c *connection) start(call *call) (err *command.Error) {
-	begun := call.watch // the call may be recycled as soon as it is queued
+	begun, kept := call.watches, c.transaction.watches // the call may be recycled as soon as it is queued
+	if len(begun) > 0 {
+		keys := make([][]byte, len(begun))
+		for index, w := range begun {
+			keys[index] = w.key
+		}
+		kept = c.watchesBeside(keys)
+	}
+	wasWatching := call.behindWatch
 	if call.prefixed {
 		err = c.pipeline.add(call)
 	} else {
 		err = c.pipeline.addBare(call)
 	}
-	if begun != nil && err == nil {
-		c.transaction.watch, c.transaction.watchRefused = begun, false
+	if len(begun) > 0 && err == nil {
+		c.transaction.watches = append(kept, begun...)
+		c.transaction.watchRefused = c.transaction.watchRefused && wasWatching
 	}
 	return err
 }
 
-// isWatching reports whether the connection has a watch that did not fail. It waits for the answer to its WATCH.
-func (c *connection) isWatching() bool {
-	w := c.transaction.watch
-	return w != nil && c.pipeline.awaitAnswer(w) == nil
+// isWatching reports whether the connection has a watch that did not fail. It waits for the answer to every WATCH.
+func (c *connection) isWatching() (watching bool) {
+	for _, w := range c.transaction.watches {
+		if c.pipeline.awaitAnswer(w) == nil {
+			watching = true
+		}
+	}
+	return watching
 }
 
 // awaitAnswer also returns if the connection is aborted, after which the watch is never answered.
@@ -113,23 +167,24 @@ func (c *connection) followWatch(call *call) {
 	request.Ticket = 0
 }
 
-// watchesFor returns what a transaction on a key must compare.
+// watchesFor returns what a transaction must compare, given its first key.
 //
-// If the key could not be read for the moment, it counts as changed, so that the client's loop tries again. That is still
+// If a key could not be read for the moment, it counts as changed, so that the client's loop tries again. That is still
 // for the log to say: under a ONCE id, this EXEC may be the repeat of one that has run.
-func (c *connection) watchesFor(key []byte) ([]command.Watch, *command.Error) {
-	w := c.transaction.watch
-	switch {
-	case c.isWatching():
-		return []command.Watch{{Key: w.key, State: w.state}}, nil
-	case w == nil, !bytes.Equal(w.key, key): // it could never have guarded this transaction, so it was an earlier caller's
-		return nil, nil
+func (c *connection) watchesFor(key []byte) (watches []command.Watch, _ *command.Error) {
+	watching := c.isWatching()
+	for _, w := range c.transaction.watches {
+		switch {
+		case w.failure == nil:
+			watches = append(watches, command.Watch{Key: w.key, State: w.state})
+		case !watching && !c.server.mayJoin(w.key, key): // it could never have guarded this transaction, so it was an earlier caller's
+		case w.failedForNow():
+			watches = append(watches, command.Watch{Key: w.key})
+		default:
+			return nil, errWatchRefused
+		}
 	}
-	switch w.failure.Class {
-	case command.NoQuorum, command.Behind, command.Overloaded, command.Unknown:
-		return []command.Watch{{Key: w.key}}, nil
-	}
-	return nil, errWatchRefused
+	return watches, nil
 }
 
 func (c *connection) unwatch([][]byte) ([]byte, *command.Error) {
