@@ -27,7 +27,10 @@ type frozenShard struct {
 // compareBackups backs up a shard from two replicas, frozen at different moments, with
 // one cut. A backup is exactly the writes within its cut, so unless one is refused they are alike.
 func (r *run) compareBackups(*world.Machine) {
-	shard := topology.ShardID(r.Random.IntN(r.shape.Shards))
+	r.compareBackupsOf(topology.ShardID(r.Random.IntN(r.shape.Shards)))
+}
+
+func (r *run) compareBackupsOf(shard topology.ShardID) {
 	began := r.Now()
 	var frozen [2]frozenShard
 	var cut hlc.Vector
@@ -46,6 +49,7 @@ func (r *run) compareBackups(*world.Machine) {
 		if contents[index] = r.readAt(&frozen[index], shard, cut); contents[index] == nil {
 			return
 		}
+		r.noteBackup(shard, contents[index])
 	}
 	// The first backup rightly has a write that was destroyed before the second was read.
 	destroyedMeanwhile := func(write *world.Write) bool {

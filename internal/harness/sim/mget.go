@@ -40,6 +40,12 @@ func (r *run) gather(machine *world.Machine, whole history.Operation, beforePart
 	request.Timeout = whole.Timeout
 	request.Bare = whole.Bare
 	request.Fresh = whole.Fresh
+	return r.recordGathered(machine, whole, r.runRounds(machine, &request, beforePart))
+}
+
+// runRounds returns each key's last response.
+func (r *run) runRounds(machine *world.Machine, request *command.Request, beforePart func(*command.Request)) []command.Response {
+	dueAt := r.Now() + request.Timeout
 	responses := make([]command.Response, len(request.Arguments))
 	var places []int
 	for place := range responses {
@@ -49,15 +55,15 @@ func (r *run) gather(machine *world.Machine, whole history.Operation, beforePart
 	for len(places) > 0 {
 		r.Together(len(places), func(index int) {
 			place := places[index]
-			part := rounds.Part(&request, place, request.Arguments[place])
+			part := rounds.Part(request, place, request.Arguments[place])
 			beforePart(&part)
 			responses[place] = machine.Call(&part)
 			r.Tracef("mget", "at %v: step %d of %s with %v -> %q %v %v", machine, part.Step, part.Key, part.Past,
 				responses[place].Reply, responses[place].Error, responses[place].Past)
 		})
-		places = rounds.Next(&request, responses, whole.Timeout-(r.Now()-whole.Call))
+		places = rounds.Next(request, responses, dueAt-r.Now())
 	}
-	return r.recordGathered(machine, whole, responses)
+	return responses
 }
 
 func (r *run) recordGathered(machine *world.Machine, whole history.Operation, responses []command.Response) (reads []history.Operation) {

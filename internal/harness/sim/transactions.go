@@ -17,7 +17,7 @@ import (
 
 // transacts reports whether the run has transactions, as half of those that can do.
 func (r *run) transacts() bool {
-	return r.shape.Clients > 0 && r.shape.Version >= version.Transactions && r.result.Seed%2 == 1
+	return r.shape.Clients > 0 && r.shape.Version >= version.Transactions && (r.result.Seed%2 == 1 || r.result.Options.Bank)
 }
 
 func (r *run) startTellers() {
@@ -34,6 +34,9 @@ func (r *run) startTellers() {
 		})
 	}
 	r.work(r.scribbleAtomically)
+	if r.banks() {
+		r.openBank(teller)
+	}
 }
 
 // sendForTeller keeps to the rules by which a fault knows that a region has been evacuated.
@@ -45,12 +48,12 @@ func (r *run) sendForTeller(operation *history.Operation, past command.Past) com
 		operation.Outcome = history.Outcome{Error: history.Unsent}
 		return past
 	}
-	request := parse(operation.Level, operation.Words...)
+	request := parse(operation.Level, traffic.WordsSent(operation.Words)...)
 	request.Once, request.Timeout = []byte(operation.Once), operation.Timeout
 	request.Past, request.Bare = past, operation.Bare
 	region.operations++
 	r.strongRequests++
-	response := machine.Call(&request)
+	response := r.callAsServer(machine, &request)
 	r.strongRequests--
 	region.operations--
 	region.told = region.told.Join(response.Past.Vector)
@@ -87,6 +90,7 @@ func (r *run) closeLedgers() {
 		read.Return = r.Now()
 		ledgers.Reads = append(ledgers.Reads, read)
 	}
+	r.closeBank()
 }
 
 func (r *run) countTransaction(last history.Operation) {
@@ -103,7 +107,11 @@ func (r *run) scribbleAtomically() {
 	key := pick(r.Random, scribbledKeys...)
 	steps := make([][]string, spread(r.Random, 1, 12))
 	for index := range steps {
-		steps[index] = r.drawScribble(key)
+		if r.banks() && r.Chance(0.3) {
+			steps[index] = r.drawScribble(twinOf(key))
+		} else {
+			steps[index] = r.drawScribble(key)
+		}
 	}
 	request := parse(command.Strong, traffic.Atomic(steps...)...)
 	machine := pick(r.Random, r.Machines...)

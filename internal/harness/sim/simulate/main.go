@@ -38,6 +38,9 @@ var (
 	// --local-disks tries the proofs that outlast a reboot; how much more that finds was not measured. It is off because reboots
 	// then reach few recoveries. Turn it on after a change to mementos or recovery. See journal/local-disks.md.
 	localDisks = flag.Bool("local-disks", false, "declare most disks local, so that they keep their proof through a reboot")
+	// --bank tries transactions on several keys in every run; how much more that finds was not measured. It is off so that most
+	// seeds leave them out. Turn it on after a change to publication or recovery. See journal/several-keys-at-once.md.
+	bank = flag.Bool("bank", false, "add transactions on several keys to every run, and not just to a quarter")
 	// --spans puts every fault at a step of a span, which other seeds do only by luck. It is off so that most seeds try
 	// faults at any moment. Turn it on after a change to streams or recovery. See journal/spans.md.
 	spans = flag.Bool("spans", false, "aim each fault at a step of the merged spans that heal a cut")
@@ -72,6 +75,7 @@ func simulate() (passed bool) {
 	options.Upgrades = *upgrades
 	options.LocalDisks = *localDisks
 	options.Spans = *spans
+	options.Bank = *bank
 	options.LargeRepairs = *largeRepairs
 	options.Lanes = *lanes
 	if *lasting && *moves {

@@ -104,6 +104,9 @@ type Coverage struct {
 	// Committed and Aborted count the transactions on ledgers that were answered.
 	Committed int `json:"committed,omitempty"`
 	Aborted   int `json:"aborted,omitempty"`
+	// Transfers counts those between accounts that were answered, and Audits the reads and backups of several accounts.
+	Transfers int `json:"transfers,omitempty"`
+	Audits    int `json:"audits,omitempty"`
 	// Owed counts the requests that the store was bound to answer, and Missed those it did not.
 	Owed   int `json:"owed"`
 	Missed int `json:"missed"`
@@ -125,6 +128,7 @@ func Check(record *history.History) Report {
 		c.checkLinearizable(key)
 	}
 	c.checkLedgers()
+	c.checkBank()
 	c.checkMinority()
 	if !record.FaultsUnknown {
 		c.checkTimeouts()
@@ -156,6 +160,9 @@ func (r Report) String() string {
 		c.Operations, c.Answered, c.Refused, c.InDoubt, c.Missed, c.Owed)
 	if c.Committed+c.Aborted > 0 {
 		fmt.Fprintf(&text, "%d transactions committed, and %d aborted by a watch\n", c.Committed, c.Aborted)
+	}
+	if c.Transfers > 0 {
+		fmt.Fprintf(&text, "%d transfers between keys, and %d reads of several\n", c.Transfers, c.Audits)
 	}
 	fmt.Fprintf(&text, "%d keys: %d linearized, %d converged\n%s", c.Keys, c.LinearizedKeys, c.ConvergedKeys, r.Verdict)
 	if len(r.Broken) > 0 {

@@ -69,9 +69,8 @@ func (l *ledgerCheck) answered(operation history.Operation) bool {
 	return operation.Answered()
 }
 
-func (l *ledgerCheck) checkTransaction(transaction history.Transaction) {
-	var answer *history.Operation
-	var effective []history.Operation // the attempts that may have taken effect
+// resultOf returns a transaction's first answer, if it had any, and the attempts that may have taken effect.
+func (l *ledgerCheck) resultOf(transaction history.Transaction) (answer *history.Operation, effective []history.Operation) {
 	for _, attempt := range transaction.Attempts {
 		if answer == nil && !attempt.Refused() {
 			effective = append(effective, attempt)
@@ -84,6 +83,11 @@ func (l *ledgerCheck) checkTransaction(transaction history.Transaction) {
 			l.fail(Once, "a transaction's repeat got another result", *answer, attempt)
 		}
 	}
+	return answer, effective
+}
+
+func (l *ledgerCheck) checkTransaction(transaction history.Transaction) {
+	answer, effective := l.resultOf(transaction)
 	coverage := &l.report.Coverage
 	switch {
 	case len(effective) == 0:

@@ -19,6 +19,7 @@ type History struct {
 	// Operations[i].ID is i.
 	Operations []Operation `json:"-"`
 	Ledgers    Ledgers     `json:"ledgers,omitzero"`
+	Bank       Bank        `json:"bank,omitzero"`
 	Faults     []Fault     `json:"faults"`
 	// FaultsUnknown means that Faults is incomplete, so that no failed or slow
 	// request can be held against the store.

@@ -37,6 +37,8 @@ type Recorder struct {
 	seed      uint64
 	// ledgers is nil unless the cluster has transactions.
 	ledgers *traffic.Ledgers
+	// accounts is empty unless those may name several keys.
+	accounts []string
 
 	// gate is read-locked by a client from a request until its last retry.
 	gate sync.RWMutex

@@ -19,6 +19,7 @@ func (r *Recorder) startTellers(ctx context.Context, running *sync.WaitGroup) {
 	if r.ledgers == nil {
 		return
 	}
+	r.openBank()
 	for number := range tellers {
 		running.Go(func() {
 			open := r.newConnections()
@@ -27,10 +28,28 @@ func (r *Recorder) startTellers(ctx context.Context, running *sync.WaitGroup) {
 			for ctx.Err() == nil {
 				r.gate.RLock()
 				teller.Round()
+				if len(r.accounts) > 0 {
+					teller.BankRound()
+				}
 				r.gate.RUnlock()
 				time.Sleep(backoff)
 			}
 		})
+	}
+}
+
+// openBank does so unless some node allows a transaction only one key. That is refused before its level is.
+func (r *Recorder) openBank() {
+	open := r.newConnections()
+	defer open.close()
+	probe := history.Operation{Level: command.Eventual, Words: traffic.Atomic([]string{"EXISTS", "{a}1", "{a}2"}), Timeout: askingTimeout}
+	for _, node := range r.nodes {
+		if outcome, _ := open.perform(r.addresses[node.Name], probe, nil); outcome.Class() == string(command.Invalid) {
+			return
+		}
+	}
+	if len(r.accounts) == 0 {
+		r.accounts = r.ledgers.OpenBank()
 	}
 }
 
@@ -62,17 +81,21 @@ func (r *Recorder) closeLedgers(deadline time.Duration) {
 	open := r.newConnections()
 	defer open.close()
 	teller := r.teller(open, tellers)
-	for _, key := range r.ledgers.Keys {
+	insist := func(record func(history.Operation) history.Outcome, words ...string) {
 		for r.Now() < deadline {
 			node := r.nodes[rand.IntN(len(r.nodes))]
-			read := history.Operation{
-				Region: node.Region, Node: node.Name, Level: command.Strong, Words: []string{"HGETALL", key}, Timeout: settlingTimeout,
-			}
-			if teller.Read(read, "").Answered() {
-				break
+			read := history.Operation{Region: node.Region, Node: node.Name, Level: command.Strong, Words: words, Timeout: settlingTimeout}
+			if record(read).Answered() {
+				return
 			}
 			time.Sleep(betweenRounds)
 		}
+	}
+	for _, key := range r.ledgers.Keys {
+		insist(func(read history.Operation) history.Outcome { return teller.Read(read, "") }, "HGETALL", key)
+	}
+	if len(r.accounts) > 0 {
+		insist(teller.ReadAccounts, append([]string{"MGET"}, r.accounts...)...)
 	}
 }
 
@@ -94,10 +117,13 @@ func (c connections) performBare(address string, operation history.Operation) hi
 	switch words := operation.Words; words[0] {
 	case "GETWATCH":
 		commands = [][]string{{"UNWATCH"}, {"WATCH", operation.Key()}}
+		if len(traffic.WordsSent(words)) < len(words) {
+			commands = commands[1:]
+		}
 	case "ATOMIC":
 		commands, words = [][]string{{"UNWATCH"}, {"MULTI"}}, words[1:]
-		if words[0] == "WATCHED" {
-			commands, words = commands[1:], words[3:]
+		for words[0] == "WATCHED" {
+			commands, words = [][]string{{"MULTI"}}, words[3:]
 		}
 		for len(words) > 0 {
 			count, _ := strconv.Atoi(words[0])

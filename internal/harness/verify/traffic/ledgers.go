@@ -16,18 +16,22 @@ import (
 type Ledgers struct {
 	// Keys has a ledger that weaker writes leave alone, and then one that they disturb.
 	Keys    [2]string
+	prefix  string
 	nodes   []Node
 	timeout time.Duration
 
 	mutex  sync.Mutex
 	named  int
 	record *history.Ledgers
+	bank   *history.Bank
 }
 
 // Ledgers adds them to the generator's history.
 func (g *Generator) Ledgers() *Ledgers {
 	keys := [2]string{g.config.Prefix + "ledger:quiet", g.config.Prefix + "ledger:disturbed"}
-	return &Ledgers{Keys: keys, nodes: g.config.Nodes, timeout: g.config.Timeout, record: &g.record.Ledgers}
+	return &Ledgers{
+		Keys: keys, prefix: g.config.Prefix, nodes: g.config.Nodes, timeout: g.config.Timeout, record: &g.record.Ledgers, bank: &g.record.Bank,
+	}
 }
 
 // Teller is one client of the ledgers.
@@ -131,18 +135,24 @@ func (t Teller[Token]) disturb(key, region string) {
 
 // commit sends no token, so that nothing but the store itself makes the transaction see what it must.
 func (t Teller[Token]) commit(transaction history.Transaction, attempt history.Operation) {
+	var none Token
+	transaction = t.attempt(transaction, attempt, none)
+	t.note(func() { t.record.Transactions = append(t.record.Transactions, transaction) })
+}
+
+// attempt returns a transaction with all the attempts that it has made at it.
+func (t Teller[Token]) attempt(transaction history.Transaction, attempt history.Operation, token Token) history.Transaction {
 	if !attempt.Bare {
 		attempt.Once = transaction.Name
 	}
 	for again := true; again; {
-		var none Token
-		t.Send(&attempt, none)
+		t.Send(&attempt, token)
 		transaction.Attempts = append(transaction.Attempts, attempt)
 		again = attempt.Once != "" && len(transaction.Attempts) < maxAttempts && (attempt.InDoubt() || t.Random.IntN(10) == 0)
 		node := pick(t.Random, t.nodes)
 		attempt.Node, attempt.Region = node.Name, node.Region
 	}
-	t.note(func() { t.record.Transactions = append(t.record.Transactions, transaction) })
+	return transaction
 }
 
 func (l *Ledgers) begin(key string) (transaction history.Transaction) {
