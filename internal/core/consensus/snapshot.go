@@ -256,7 +256,8 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 		d.next = bytes.Clone(page.Next)
 	}
 	now := g.Clock.Elapsed()
-	nextAt := d.pace.after(len(page.Rows), !d.early || d.resumed, max(g.Peers.DurableTrip(g.self), g.Peers.DurableTrip(d.from)), now)
+	writes := clientWrites{max(g.Peers.DurableTrip(g.self), g.Peers.DurableTrip(d.from)), g.member.rejoin.answers[d.from].Last.Index}
+	nextAt := d.pace.after(len(page.Rows), !d.early || d.resumed, writes, now)
 	switch {
 	case len(page.Next) == 0 && d.files != nil && !d.files.ended: // the source has only rows
 		d.files = nil

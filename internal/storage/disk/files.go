@@ -37,6 +37,7 @@ type FileView interface {
 	// InFiles reports whether the store can send files and take them.
 	InFiles() bool
 	// ScanFiles visits the rows of a copy of a span, from a name on. All the span's keys begin with prefix, which the copy leaves out.
+	// A view serves one such scan at a time.
 	ScanFiles(prefix []byte, span Span, from []byte, visit func(name, value []byte) bool)
 }
 

@@ -41,10 +41,17 @@ func (p place) seal(block []byte, kind byte) []byte {
 	return block
 }
 
+func (p place) check(block []byte) error {
+	if len(block) < sealBytes || binary.LittleEndian.Uint32(block) != p.checksum(block[4:]) {
+		return damaged(fmt.Sprint("the block at byte ", p.offset, " fails its checksum"))
+	}
+	return nil
+}
+
 // unseal returns a block's content, which is part of the block or else of room.
 func (p place) unseal(block []byte, room *[]byte) ([]byte, error) {
-	if len(block) < sealBytes || binary.LittleEndian.Uint32(block) != p.checksum(block[4:]) {
-		return nil, damaged(fmt.Sprint("the block at byte ", p.offset, " fails its checksum"))
+	if err := p.check(block); err != nil {
+		return nil, err
 	}
 	kind, content := block[4], block[sealBytes:]
 	if kind == plainBlock {

@@ -160,13 +160,17 @@ func (f *file) loaded() (*index, error) {
 	return index, err
 }
 
-// readIndex checks all of the file that follows its rows.
 func (f *file) readIndex() (*index, filter, error) {
 	size := int(f.size - f.rowBytes)
 	content, err := f.read(direct.Buffer(size+bufferSlack), f.rowBytes, size)
 	if err != nil {
 		return nil, nil, err
 	}
+	return f.parseEnd(content)
+}
+
+// parseEnd checks all of the file that follows its rows.
+func (f *file) parseEnd(content []byte) (*index, filter, error) {
 	if !bytes.Equal(content[f.indexBytes+f.filterBytes:], f.tail()) {
 		return nil, nil, damaged("the file's end is not as the catalog says")
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk/direct"
 )
 
-// partBytes is what is read and written at once. The part that ends a page is read again for the next.
-const partBytes = 128 << 10
+// partBytes is the least that is read and sent at once, short of a file's end. A part is whole blocks, so that it can be checked.
+const partBytes = 256 << 10
 
 // InFiles implements disk.FileView.
 func (v *view) InFiles() bool { return string(v.swept) == catalogStart }
@@ -51,34 +51,69 @@ func filesByNumber(tables []*table) (files []tableFile) {
 	return files
 }
 
-// scanFile reports whether visit wants more. It checks every block before it gives the description, so that damage
-// is laid to this store, and never spreads.
+// scanFile reports whether visit wants more. It checks all that it gives, so that damage is laid to this store, and never spreads.
 func (v *view) scanFile(f tableFile, from []byte, visit func(name, value []byte) bool) bool {
 	description := disk.PartRow(f.number, disk.DescriptionOffset)
 	if bytes.Compare(description, from) < 0 {
 		return true
 	}
-	start := int64(0)
-	if number, offset, is := disk.FileRow(from).Part(); is && number == f.number {
-		start = int64(min(offset, uint64(f.size)))
+	offset := int64(0)
+	if number, start, is := disk.FileRow(from).Part(); is && number == f.number {
+		offset = int64(min(start, uint64(f.size)))
 	}
-	buffer := direct.Buffer(partBytes + bufferSlack)
-	for offset := start; offset < f.size; offset += partBytes {
-		content, err := f.read(buffer, offset, int(min(partBytes, f.size-offset)))
-		if err != nil {
+	for part := &v.sending; offset < f.size; offset = part.offset + int64(len(part.content)) {
+		if err := part.read(f.file, offset); err != nil {
 			v.fail(TableError{f.table, f.blame(err)})
 		}
-		if !visit(disk.PartRow(f.number, uint64(offset)), content) {
+		if !visit(disk.PartRow(f.number, uint64(part.offset)), part.content) {
 			return false
 		}
-	}
-	err := f.verify(func(int) error { return nil })
-	if err != nil {
-		v.fail(TableError{f.table, f.blame(err)})
 	}
 	var summary wire.Writer
 	f.encode(&summary)
 	return visit(description, summary.Bytes)
+}
+
+// filePart is the latest that a view has read. The one that ends a page is the first of the next.
+type filePart struct {
+	file    *file
+	offset  int64
+	content []byte
+	buffer  []byte
+}
+
+// read takes the part that starts with the block which has some byte. The last part also has all that follows the rows.
+func (p *filePart) read(f *file, offset int64) error {
+	if p.file == f && p.offset == offset {
+		return nil
+	}
+	p.file = nil
+	index, err := f.loaded()
+	if err != nil {
+		return err
+	}
+	var walker rowReader
+	first := index.blockAt(min(offset, f.rowBytes-1), &walker)
+	last := index.blockAt(min(offset+partBytes, f.rowBytes)-1, &walker)
+	blocks := index.appendOffsets(nil, first, last+1, &walker)
+	start, end := blocks[0], blocks[len(blocks)-1]
+	if end == f.rowBytes {
+		end = f.size
+	}
+	if size := int(end-start) + bufferSlack; len(p.buffer) < size {
+		p.buffer = direct.Buffer(max(size, 2*partBytes))
+	}
+	content, err := f.read(p.buffer, start, int(end-start))
+	for at := 0; err == nil && at+1 < len(blocks); at++ {
+		err = place{f.salt, blocks[at]}.check(content[blocks[at]-start : blocks[at+1]-start])
+	}
+	if err == nil && end == f.size {
+		_, _, err = f.parseEnd(content[f.rowBytes-start:])
+	}
+	if err == nil {
+		p.file, p.offset, p.content = f, start, content
+	}
+	return err
 }
 
 func encodeTables(prefix []byte, tables []*table) []byte {

@@ -10,6 +10,8 @@ import (
 type view struct {
 	*version
 	closed atomic.Bool
+	// sending is for ScanFiles, of which one runs at a time.
+	sending filePart
 }
 
 func (v *view) Close() {
