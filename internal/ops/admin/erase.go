@@ -28,10 +28,12 @@ type Erasure struct {
 	WaitsFor status.Obstacle `json:"waits_for,omitempty"`
 }
 
-// ErasureOrder is the reply to TIDEMARK ERASE. It is carried out when the process that started then has ended that round or a later one.
+// ErasureOrder is the reply to TIDEMARK ERASE. It is carried out when the process that started then has ended that round or a later one,
+// for as long as Erasure.Through is not before At.
 type ErasureOrder struct {
 	StartedAt time.Time `json:"started_at"`
 	Round     int       `json:"round"`
+	At        time.Time `json:"at"`
 }
 
 const erasePollInterval = 500 * time.Millisecond
@@ -92,6 +94,8 @@ func (e *erasing) step(ctx context.Context, answers []Answer) (waiting map[strin
 
 func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error) {
 	report, order := answer.Report, e.orders[answer.Name]
+	// A node that has copied files has what their source had yet to erase.
+	undone := report != nil && report.Erasure.Ended >= order.Round && report.Erasure.Through.Before(order.At)
 	switch {
 	case report == nil:
 		return "the node to answer", nil
@@ -99,7 +103,7 @@ func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error)
 		return "", fmt.Errorf("%s does not erase; it must run this release, with TIDEMARK_ERASE=1", answer.Name)
 	case report.MapVersion < e.mapVersion:
 		return "the latest shard map", nil
-	case !order.StartedAt.Equal(report.StartedAt):
+	case undone || !order.StartedAt.Equal(report.StartedAt):
 		if ask(ctx, answer.Address, "ERASE", &order) == nil { // or else it is asked again
 			e.orders[answer.Name] = order
 		}

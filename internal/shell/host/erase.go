@@ -39,6 +39,7 @@ var (
 // erasureRecord is what a node remembers of its rounds.
 type erasureRecord struct {
 	// Since is when the last round that ended had begun, or else when the node first ran with rounds.
+	// It goes back to another node's, if files have come from there since.
 	Since time.Time
 	// Took is zero if none has ended.
 	Took time.Duration
@@ -56,8 +57,13 @@ type eraser struct {
 	host  *host
 	bound time.Duration
 
+	// saving keeps the file in step with the record.
+	saving sync.Mutex
+
 	mutex  sync.Mutex
 	record erasureRecord
+	// reach is what Since will be if the present round ends.
+	reach  time.Time
 	report admin.Erasure
 	// ordered means that an operator waits for a round that has yet to begin.
 	ordered bool
@@ -74,14 +80,47 @@ func (h *host) newEraser() *eraser {
 	text, err := os.ReadFile(h.inStores(erasedFile))
 	if err != nil || json.Unmarshal(text, &e.record) != nil {
 		e.record = erasureRecord{Since: time.Now()}
-		go e.save(e.record)
 	}
 	return e
 }
 
-// save may fail, which at worst brings the next round forward.
-func (e *eraser) save(record erasureRecord) {
-	text, _ := json.Marshal(record)
+// GarbageAge implements runs.GarbageKeeper. It may be called on nil.
+func (e *eraser) GarbageAge() time.Duration {
+	if e == nil {
+		return 0
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return time.Since(e.record.Since)
+}
+
+// InheritGarbage implements runs.GarbageKeeper. It may be called on nil.
+func (e *eraser) InheritGarbage(age time.Duration) {
+	if e == nil {
+		return
+	}
+	since := time.Now().Add(-age)
+	e.mutex.Lock()
+	if since.Before(e.reach) {
+		e.reach = since
+	}
+	older := since.Before(e.record.Since)
+	if older {
+		e.record.Since = since
+	}
+	e.mutex.Unlock()
+	if older {
+		e.save()
+	}
+}
+
+// save may fail, and a restart then goes by the record before.
+func (e *eraser) save() {
+	e.saving.Lock()
+	defer e.saving.Unlock()
+	e.mutex.Lock()
+	text, _ := json.Marshal(e.record)
+	e.mutex.Unlock()
 	if err := durable.WriteFile(e.host.inStores(erasedFile), text); err != nil {
 		e.host.Logger.Warn("cannot note when deleted data was last erased", "error", err)
 	}
@@ -112,10 +151,13 @@ func (e *eraser) order() (string, error) {
 	defer e.mutex.Unlock()
 	e.ordered = true
 	e.stopPaced()
-	return encode(admin.ErasureOrder{StartedAt: e.host.loop.origin, Round: e.report.Begun + 1})
+	return encode(admin.ErasureOrder{StartedAt: e.host.loop.origin, Round: e.report.Begun + 1, At: time.Now()})
 }
 
 func (e *eraser) run(ctx context.Context) {
+	if e != nil && e.describe().Through.IsZero() {
+		e.save()
+	}
 	chance := rand.Float64()
 	for ; e != nil && ctx.Err() == nil; time.Sleep(eraseStepInterval) {
 		round, stop := context.WithCancel(ctx)
@@ -143,22 +185,23 @@ func (e *eraser) begin(now time.Time, chance float64, stop context.CancelFunc) (
 		e.stopPaced = stop
 	}
 	e.report.Begun++
+	e.reach = now
 	return true, ordered
 }
 
 func (e *eraser) end(began time.Time, ordered bool, failure error) {
-	record := erasureRecord{Since: began, Took: time.Since(began)}
-	if failure == nil {
-		e.save(record)
-		e.host.Logger.Info("erased what was deleted, replaced or expired", "before", began, "took", record.Took.Round(time.Millisecond))
-	}
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
+	record := erasureRecord{Since: e.reach, Took: time.Since(began)}
 	e.report.WaitsFor = ""
 	if failure == nil {
 		e.record, e.report.Ended = record, e.report.Begun
 	} else {
 		e.ordered = e.ordered || ordered
+	}
+	e.mutex.Unlock()
+	if failure == nil {
+		e.save()
+		e.host.Logger.Info("erased what was deleted, replaced or expired", "before", record.Since, "took", record.Took.Round(time.Millisecond))
 	}
 }
 
@@ -179,7 +222,7 @@ func (e *eraser) erase(ctx context.Context, ordered bool) error {
 		e.noteObstacle(obstacle)
 		time.Sleep(eraseStepInterval)
 	}
-	within := e.bound / 4
+	within := max(0, min(e.bound/4, (e.bound-e.GarbageAge())*3/4))
 	if ordered {
 		within = 0
 	}

@@ -249,7 +249,6 @@ func (h *host) live(ctx context.Context) error {
 		Now:         h.loop.date,
 	})
 	h.frontUsage = front.Usage
-	h.eraser = h.newEraser()
 	h.measureDisk()
 	h.started.Store(true)
 	served := make(chan error, 1)

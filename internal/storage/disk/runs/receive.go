@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -50,8 +51,13 @@ func (s *Store) takeFileOrder(w *write, order disk.Change) error {
 	a := s.arrivalOf(w, copy, prefix)
 	id, offset, isPart := name.Part()
 	if !isPart {
-		a.tables = bytes.Clone(order.Value)
+		r := wire.NewReader(order.Value)
+		age := time.Duration(r.Uint())
+		a.tables = bytes.Clone(r.Rest())
 		a.ends = name.Ends()
+		if s.options.Garbage != nil && len(a.tables) > 0 {
+			s.options.Garbage.InheritGarbage(age)
+		}
 		return nil
 	}
 	if offset == 0 {

@@ -138,6 +138,26 @@ func TestACopyOfFilesIsExactAndOutlastsACrash(t *testing.T) {
 	}
 }
 
+type notedAge struct{ age time.Duration }
+
+func (n *notedAge) GarbageAge() time.Duration        { return n.age }
+func (n *notedAge) InheritGarbage(age time.Duration) { n.age = age }
+
+func TestACopyOfFilesBringsTheAgeOfTheirGarbage(t *testing.T) {
+	r := newTraffic(1)
+	source, target := openWithSpaces(t, vfs.NewMem()), openWithSpaces(t, vfs.NewMem())
+	source.options.Garbage, target.options.Garbage = &notedAge{time.Hour}, new(notedAge)
+	fillSource(t, source, r, 5)
+	view := disk.Narrow(source.Freeze(), disk.Prefixed(sourceSpace))
+	copyFiles(view, target, r, 1<<30, unaltered)
+	view.Close()
+	if age := target.options.Garbage.GarbageAge(); age != time.Hour {
+		t.Errorf("the target's garbage is %v old", age)
+	}
+	check(t, target.Close())
+	check(t, source.Close())
+}
+
 func TestACopyWithAnUnsoundFileOrThatIsGivenUpLeavesNothing(t *testing.T) {
 	r := newTraffic(1)
 	source, target := openWithSpaces(t, vfs.NewMem()), openWithSpaces(t, vfs.NewMem())

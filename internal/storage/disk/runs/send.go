@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -32,7 +33,7 @@ func (v *view) ScanFiles(prefix []byte, span disk.Span, from []byte, visit func(
 	}
 	loose := func(key, value []byte) bool { return visit(disk.LooseRow(key[len(prefix):]), value) }
 	if disk.FileRow(from).Ends() || v.scanRest(span, disk.Ascending, loose) {
-		visit(disk.TablesRow(), encodeTables(prefix, tables))
+		visit(disk.TablesRow(), v.encodeTables(prefix, tables))
 	}
 }
 
@@ -116,8 +117,14 @@ func (p *filePart) read(f *file, offset int64) error {
 	return err
 }
 
-func encodeTables(prefix []byte, tables []*table) []byte {
+// encodeTables begins with the age of their garbage. No purge ends while a view has files from before it, so that is as good as when this one was made.
+func (v *view) encodeTables(prefix []byte, tables []*table) []byte {
+	var age time.Duration
+	if v.garbage != nil {
+		age = max(0, v.garbage.GarbageAge())
+	}
 	var w wire.Writer
+	w.Uint(uint64(age))
 	for _, each := range tables {
 		var runs wire.Writer
 		encodeRuns(&runs, each.runs)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,6 +31,16 @@ type Options struct {
 	CacheBytes int
 	// Loss, unless nil, is given up before anything is read.
 	Loss *Loss
+	// Garbage may be nil.
+	Garbage GarbageKeeper
+}
+
+// GarbageKeeper knows how old a store's garbage may be. A copy of files has the garbage too, and so brings that age with it.
+type GarbageKeeper interface {
+	// GarbageAge is the longest ago that a row which is still in some file may have been deleted.
+	GarbageAge() time.Duration
+	// InheritGarbage is called before another store's files become tables of this one. It may block.
+	InheritGarbage(age time.Duration)
 }
 
 // mostBlockCacheBytes bounds the part of CacheBytes that is for blocks, since the collector must visit each of those.
@@ -210,7 +221,7 @@ func (s *Store) ScanFamily(span disk.Span, visit func(key, value []byte) bool) {
 }
 
 // Freeze implements disk.Store.
-func (s *Store) Freeze() disk.View { return &view{version: s.hold()} }
+func (s *Store) Freeze() disk.View { return &view{version: s.hold(), garbage: s.options.Garbage} }
 
 // ReadLater implements disk.Store.
 func (s *Store) ReadLater(read, done func()) { s.pebble.ReadLater(read, done) }

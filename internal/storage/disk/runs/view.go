@@ -9,7 +9,8 @@ import (
 // view implements disk.View.
 type view struct {
 	*version
-	closed atomic.Bool
+	garbage GarbageKeeper
+	closed  atomic.Bool
 	// sending is for ScanFiles, of which one runs at a time.
 	sending filePart
 }
@@ -32,7 +33,7 @@ func (v *view) Narrow(span disk.Span) disk.View {
 	}
 	part.rest.users.Add(1)
 	part.users.Store(1)
-	return &view{version: part}
+	return &view{version: part, garbage: v.garbage}
 }
 
 // sharedView is a view of Pebble that several versions may use.
