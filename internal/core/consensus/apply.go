@@ -28,7 +28,7 @@ func (g *Group) applyCommitted() {
 	for len(m.unapplied) > 0 && budget.bytes > 0 && !g.checkpointOverdue() {
 		message := m.unapplied[0]
 		for ; len(message.Entries) > 0 && budget.bytes > 0; message.Entries = message.Entries[1:] {
-			if g.awaitsKeys(message.Entries[0]) {
+			if m.inSync.holdsEntry(g, message.Entries[0].GetIndex()) || g.awaitsKeys(message.Entries[0]) {
 				g.log.Evict(g.applied.Index)
 				g.maybeCheckpoint()
 				return
@@ -119,6 +119,8 @@ func (g *Group) apply(entry *raftpb.Entry) {
 		g.applyBootstrap(entry, r)
 	case placedEntry:
 		g.placedBy = max(g.placedBy, r.Uint())
+	case inSyncEntry:
+		g.history.InSync = inSyncOf(entry)
 	case pieceEntry:
 		g.applyPiece(r.Rest())
 	case lastPieceEntry:

@@ -49,6 +49,7 @@ func (g *Group) poll() recovery.Poll {
 	poll := recovery.Poll{Slots: g.config.Seats, Isolated: g.regional() && !g.Peers.HearsEveryRegion()}
 	poll.HasOutsiders = len(g.config.Outsiders) > 0
 	poll.KnownFounded = g.knownFounded
+	poll.Excusals = g.member.inSync.excusals
 	poll.Members = make([]*recovery.Member, 0, len(g.config.Roster))
 	for _, machine := range g.config.Roster {
 		answer, answered := g.member.rejoin.answers[machine]
@@ -69,6 +70,7 @@ func (g *Group) poll() recovery.Poll {
 			PredecessorOff: g.Clock.Elapsed() < g.PredecessorOffUntil[hosting],
 			DiskGivenUp:    g.diskGivenUp(machine),
 			Forgotten:      g.forgotten(machine),
+			InSync:         machine == g.self && g.member.inSync.mayClaim(g),
 		})
 	}
 	if g.config.Registry != nil {
@@ -110,6 +112,9 @@ func (g *Group) tickBootstrap() {
 	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
 	poll := g.poll()
 	decision := recovery.Decide(poll)
+	if decision.Action != recovery.Elect {
+		m.inSync.excuseAbsent(g, poll)
+	}
 	if decision.Action != recovery.Bootstrap || decision.Proposer != g.self {
 		m.rejoin.undecidedAt, m.census = g.Clock.Elapsed(), census{}
 		// Deciding is costly, and in a cut every strong log waits. This adds at most a thirtieth to a wait.
@@ -132,6 +137,9 @@ func (g *Group) tickBootstrap() {
 	}
 	// After a cut the answers come in any order, and an absent member's may yet show a later log.
 	if len(decision.Absent) > 0 && min(waited, g.Clock.Waited(m.rejoin.undecidedAt)) <= absentBeats*g.config.Heartbeat {
+		return
+	}
+	if decision.InSync && !m.inSync.claim(g) {
 		return
 	}
 	if generation, ready := g.generationFor(decision); ready {
@@ -162,7 +170,11 @@ func (g *Group) proposeBootstrap(decision recovery.Decision, generation uint64) 
 	if slices.ContainsFunc(decision.Participants, func(m *recovery.Member) bool { return m.Machine == g.self && m.Disk == recovery.Behind }) {
 		g.forfeitProof()
 	}
+	granted := g.member.inSync.grant
 	g.takeNewID()
+	if decision.InSync { // for another attempt, since the others can apply nothing more meanwhile
+		g.member.inSync.grant = granted
+	}
 	g.member.bootstrap = bootstrap{
 		term: term, decision: decision, heardAt: g.lastHeardOf(decision),
 		fresh: map[topology.NodeID]uint64{g.self: g.member.id}, preparedAt: g.Clock.Elapsed() - time.Hour,
@@ -266,6 +278,9 @@ func (g *Group) appendBootstrap() {
 	if b.decision.Alone {
 		g.logger.Warn("going on as the only voter; causal and eventual writes are refused until another member is back")
 		g.Counters["foundings by a lone voter"]++
+	}
+	if b.decision.InSync {
+		g.Counters["foundings by the last of an in-sync set"]++
 	}
 	g.foreseeFetches()
 	g.endProposal()

@@ -93,8 +93,8 @@ type Host struct {
 	LogLost bool
 	// AtLeisure, unless nil, reports whether the lane has so little to do that a frame which waited would gather nothing more.
 	AtLeisure func() bool
-	// Braids is as in node.Limits.
-	Braids bool
+	// Braids and InSyncSets are as in node.Limits.
+	Braids, InSyncSets bool
 	// Retiring means that the process is about to stop, and waits to lead nothing.
 	Retiring bool
 	// Struck holds the silent machines that an operator has given up on, and PoweredOff those of them that are said not to be running.
@@ -140,6 +140,7 @@ type Host struct {
 
 	replayingGroups int // strong logs that are far behind
 	founded         FoundedShards
+	arbiter         arbiter
 }
 
 // Config describes one group.
@@ -194,7 +195,7 @@ type Group struct {
 	history     recovery.History  // likewise
 	placedBy    uint64            // the latest version of the map that the group has been confirmed to match
 	movingSince time.Duration
-	// changes is the entries after applied that change the voters, in order.
+	// changes is the entries after applied that change the voters or the in-sync set, in order.
 	changes     []*raftpb.Entry
 	disk        recovery.Disk
 	damage      damage
@@ -273,6 +274,7 @@ type member struct {
 	followerCommit followerCommit
 	election       election
 	leading        leading
+	inSync         inSync
 }
 
 // Open starts a member on whatever the stores hold.
@@ -414,6 +416,12 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 		return handle(r, from, decodeEnvelope, g.onRaft)
 	case proposalMessage:
 		return handle(r, from, decodeProposal, g.onProposal)
+	case receiptMessage:
+		return handle(r, from, decodeReceipt, func(_ topology.NodeID, latest receipt) { g.member.inSync.noteReceipt(latest) })
+	case petitionMessage:
+		return handle(r, from, decodePetition, func(from topology.NodeID, p petition) { g.member.inSync.onPetition(g, from, p) })
+	case rulingMessage:
+		return handle(r, from, decodeRuling, func(from topology.NodeID, given ruling) { g.member.inSync.onRuling(g, from, given) })
 	case probeMessage:
 		g.send(from, answerMessage, g.answer().Encode)
 		return nil
@@ -474,6 +482,7 @@ func (g *Group) Tick() {
 	case m.leader == g.self:
 		g.tickLeader()
 		g.stepAside()
+		m.leading.inSync.giveUp(g)
 	default:
 		g.tickFollower()
 	}
@@ -485,6 +494,7 @@ func (g *Group) Tick() {
 		g.GiveUpDamaged()
 	}
 	g.kept.save() // in case the version has risen
+	g.member.inSync.tick(g)
 	g.yieldToFounding()
 	g.registerHosts()
 	g.tickRejoin()
@@ -544,6 +554,9 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 		if g.Alone() {
 			report.Alone = true
 			report.WaitingFor = g.namesBesidesOwn(cluster)
+		}
+		for _, voter := range g.member.inSync.excusals.Unexcused(g.history.InSync) {
+			report.InSync = append(report.InSync, cluster.Name(machineOf(voter)))
 		}
 		for _, absent := range g.moveWaitsFor() {
 			report.MoveWaitsFor = append(report.MoveWaitsFor, cluster.Name(absent))

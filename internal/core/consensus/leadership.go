@@ -50,6 +50,7 @@ type leading struct {
 	staysUntil     time.Duration                 // a leaver that has led in a laggard's place does not hand over before then
 	slowWrites     map[topology.NodeID]slowWrite // of the members whose last write was one
 	catchUp        catchUp
+	inSync         inSyncLeader
 	applied        map[topology.NodeID]report
 	serials        map[uint64]*serials // by Raft ID
 }
@@ -154,6 +155,7 @@ func (g *Group) tickLeader() {
 		g.confirmPlacement()
 		g.noteDiskDelays()
 		g.handOver()
+		m.leading.inSync.review(g)
 		g.beat()
 		g.dirty = true
 	}

@@ -38,6 +38,10 @@ const (
 	leftoverFetchMessage
 	leftoverEntriesMessage
 	proposalMessage
+	// These follow only an entry that names an in-sync set, and so version.Fifth.
+	receiptMessage
+	petitionMessage
+	rulingMessage
 )
 
 func (g *Group) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {

@@ -41,6 +41,8 @@ const (
 	lastPieceEntry
 	// versionedEntry is followed by a version, and then by one of the others (version.go).
 	versionedEntry
+	// inSyncEntry is proposed only once the log has version.Fifth.
+	inSyncEntry
 )
 
 // startRaft lets the member's ID speak, once its log is durable.
@@ -246,6 +248,7 @@ func (g *Group) drain(applying bool) {
 func (g *Group) persist(message *raftpb.Message) {
 	if len(message.Entries) > 0 {
 		g.appendToLog(message.Entries)
+		g.member.inSync.sendReceipt(g)
 		g.expect(message.Entries)
 	}
 	m, node, last := g.member, g.member.raft, g.log.Last()

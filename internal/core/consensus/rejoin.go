@@ -217,8 +217,12 @@ func (g *Group) swapVoters() {
 	}
 	// A change that cannot commit would only hide, from a bootstrap, which voters the group has.
 	remains := func(id uint64) bool { return !restarted[id] && !recovery.IsVacant(id) }
-	if len(changes) > 0 && g.majorityOfVoters(remains) {
+	switch {
+	case len(changes) == 0 || !g.majorityOfVoters(remains):
+	case l.inSync.vacate(g):
 		g.proposeSwap(changes, admitted)
+	default:
+		l.joins = joins
 	}
 }
 

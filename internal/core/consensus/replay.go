@@ -38,7 +38,7 @@ func (p Replayer) Apply(entry *raftpb.Entry) {
 		return
 	}
 	g.moveTo(pointOf(entry))
-	if entry.GetType() == raftpb.EntryNormal {
+	if entry.GetType() == raftpb.EntryNormal && !changesInSync(entry) {
 		_, doubt, history := decodeBootstrap(wire.NewReader(entry.Data[1:]))
 		g.bootstrapMachine(doubt, history)
 	}

@@ -32,7 +32,9 @@ func openEntry(r *wire.Reader) (version.Number, byte) {
 	return version.Number(r.Byte()), r.Byte()
 }
 
-func knownEntry(kind byte) bool { return commandsEntry <= kind && kind <= lastPieceEntry }
+func knownEntry(kind byte) bool {
+	return (commandsEntry <= kind && kind <= lastPieceEntry) || kind == inSyncEntry
+}
 
 // raiseVersion comes before the rest of the entry that names the version.
 func (g *Group) raiseVersion(number version.Number) {

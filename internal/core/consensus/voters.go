@@ -26,8 +26,9 @@ func (g *Group) majorityOfVoters(agrees func(id uint64) bool) bool {
 	return votersOf(g.voters).Quorum(agrees)
 }
 
+// changesVoters reports whether an entry changes who must have the later ones.
 func changesVoters(entry *raftpb.Entry) bool {
-	return entry.GetType() == raftpb.EntryConfChangeV2 || len(entry.Data) > 0 && entry.Data[0] == bootstrapEntry
+	return entry.GetType() == raftpb.EntryConfChangeV2 || len(entry.Data) > 0 && entry.Data[0] == bootstrapEntry || changesInSync(entry)
 }
 
 // findChanges looks through the entries that the last process left unapplied.
@@ -81,6 +82,8 @@ func (g *Group) loggedHistory() recovery.History {
 	for _, entry := range g.changes {
 		if voters = afterChange(voters, entry); entry.GetType() == raftpb.EntryConfChangeV2 {
 			history = historyAfter(history, decodeSwap(entry.Data), voters)
+		} else if changesInSync(entry) {
+			history.InSync = inSyncOf(entry)
 		} else {
 			_, _, history = decodeBootstrap(wire.NewReader(entry.Data[1:]))
 		}
@@ -111,6 +114,9 @@ func confStateAfter(state *raftpb.ConfState, entry *raftpb.Entry) *raftpb.ConfSt
 }
 
 func afterChange(voters recovery.Voters, entry *raftpb.Entry) recovery.Voters {
+	if changesInSync(entry) {
+		return voters
+	}
 	if entry.GetType() != raftpb.EntryConfChangeV2 {
 		return recovery.DecodeVoters(wire.NewReader(entry.Data[1:]))
 	}

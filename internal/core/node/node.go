@@ -112,6 +112,10 @@ type Limits struct {
 	// It is off because its last mend has had only minutes on real processes, and bare reads then wait out an election. Turn it on
 	// once both are settled. It must be the same on all of a region's nodes. See journal/pipelined-writes.md.
 	Braids bool
+	// InSyncSets lets a shard's last machine in a region go on when the other two die together, so that the region's other shards keep
+	// their checkouts. It acts only in regions of five machines or more, where it lengthens a write. It is off until someone who
+	// did not write it has tried it on real processes. Nodes may differ in it. See journal/in-sync-sets.md.
+	InSyncSets bool
 	// LargeRepairs is for shards of many gigabytes. Copies keep a window in flight, take turns, share one pace and outlive a restart,
 	// a node takes several replicas at once, and a long absence is made up from archived logs. It has held through faults
 	// on real processes, but is off because it makes small refills slower. Turn it on once it does not. See journal/large-repairs.md.

@@ -124,6 +124,7 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 			LiftStrike: n.liftStrike, CopyStores: n.copyStores, AskRemoved: n.askRemoved,
 			LogBytes: limits.LogBytes, ChunkBytes: limits.ChunkBytes, CheckpointInterval: limits.CheckpointInterval,
 			Braids:        limits.Braids,
+			InSyncSets:    limits.InSyncSets,
 			FileSnapshots: limits.FileSnapshots,
 			LargeRepairs:  limits.LargeRepairs, ArchiveBytes: limits.ArchiveBytes, DownloadsAtOnce: limits.DownloadsAtOnce,
 		},

@@ -75,12 +75,19 @@ func (r *run) injectFaults() {
 	} else if len(r.shape.Faults) > 0 {
 		r.Together(r.shape.Overlap, func(int) {
 			for r.rest(); r.Now() < end; r.rest() {
-				faults[pick(r.Random, r.shape.Faults...)](r)
+				r.drawFault()(r)
 			}
 		})
 	}
 	r.Sleep(max(end-r.Now(), 0))
 	r.Until(time.Minute, func() bool { return !moving && !upgrading })
+}
+
+func (r *run) drawFault() func(*run) {
+	if r.result.Options.InSyncSets && r.Chance(0.5) {
+		return pick(r.Random, (*run).losePair, alone((*run).losePairAndMore))
+	}
+	return faults[pick(r.Random, r.shape.Faults...)]
 }
 
 func (r *run) rest() { r.Sleep(spread(r.Random, 20*time.Millisecond, 1500*time.Millisecond)) }

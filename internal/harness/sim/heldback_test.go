@@ -66,9 +66,7 @@ func TestARecoveryElsewherePassesNoShardThatHasStoppedInAThirdRegion(t *testing.
 }
 
 func TestAStoppedShardHoldsUpNoCheckoutOrTokenOfItsOwnRegion(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A1a", "hold mine gave")
-	stageWith(t, 2, sized(6, 12), func(s scene) {
+	stageWith(t, 2, withInSyncSets(6, 12), func(s scene) {
 		s.Sleep(4 * time.Second)
 		dead, healthy := s.stopShard(5)
 		s.Sleep(3 * time.Second)

@@ -86,6 +86,10 @@ func drawShape(random *rand.Rand, options Options) Shape {
 		s.FaultTime += 3 * time.Second
 		s.Version = version.Oldest
 	}
+	if options.InSyncSets {
+		s.NodesPerRegion, s.FaultTime = pick(random, 5, 5, 5, 6), s.FaultTime+3*time.Second
+		s.Limits.InSyncSets = true
+	}
 	if options.NodesPerRegion > 0 {
 		s.NodesPerRegion = options.NodesPerRegion
 	}

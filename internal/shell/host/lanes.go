@@ -25,6 +25,8 @@ const (
 	CoresVariable = "TIDEMARK_CORES"
 	// SeveralKeysVariable names the one that turns on server.Config.SeveralKeys, if it is 1.
 	SeveralKeysVariable = "TIDEMARK_SEVERAL_KEYS"
+	// InSyncSetsVariable names the one that turns on node.Limits.InSyncSets, if it is 1.
+	InSyncSetsVariable = "TIDEMARK_IN_SYNC_SETS"
 	// coresPerLane leaves the rest for clients' connections, checkpoints, compactions and the kernel.
 	coresPerLane = 2
 )
@@ -34,6 +36,9 @@ func braids() bool { return os.Getenv("TIDEMARK_BRAIDS") != "" }
 
 // severalKeys is the switch for server.Config.SeveralKeys.
 func severalKeys() bool { return os.Getenv(SeveralKeysVariable) == "1" }
+
+// inSyncSets is the switch for node.Limits.InSyncSets.
+func inSyncSets() bool { return os.Getenv(InSyncSetsVariable) == "1" }
 
 // lane runs one of the core's lanes, with a loop of its own.
 type lane struct {

@@ -47,25 +47,31 @@ func (p Poll) goAlone(present []*Member) (decision Decision, possible bool) {
 	}
 	for _, m := range present {
 		// The others could not go on without it afterwards, so one that is out of room does not try.
-		if m.Hung || m.Full || !p.mayGoAlone(m, present) {
+		if m.Hung || m.Full || !p.mayGoAlone(m) {
+			continue
+		}
+		inEveryQuorum := p.inEveryQuorum(m, present)
+		if !inEveryQuorum && !m.InSync {
 			continue
 		}
 		others := p.those(func(other *Member) bool { return other.Machine != m.Machine })
 		return Decision{
 			Action: Bootstrap, Proposer: m.Machine, Participants: []*Member{m}, Absent: machinesOf(others),
-			Alone: true, Founds: true, Register: p.Register,
+			Alone: true, InSync: !inEveryQuorum, Founds: true, Register: p.Register,
 		}, true
 	}
 	return Decision{}, false
 }
 
-// mayGoAlone reports whether a member is in every quorum, unless a founding has left it out.
-func (p Poll) mayGoAlone(m *Member, present []*Member) bool {
+// mayGoAlone reports whether a member's own log can be believed, and no bootstrap has left it out.
+func (p Poll) mayGoAlone(m *Member) bool {
 	// A bootstrap that it has promised, and whose entry it lacks, may have made the other two a quorum with no founding.
 	mayBeSpared := m.Lapsed && m.Promised > m.Last.Term
-	if m.Disk != Proven || mayBeSpared || !p.Register.Knows(m.Answer) {
-		return false
-	}
+	return m.Disk == Proven && !mayBeSpared && p.Register.Knows(m.Answer)
+}
+
+// inEveryQuorum reports whether such a member's log shows that it is.
+func (p Poll) inEveryQuorum(m *Member, present []*Member) bool {
 	if p.Slots > 1 && m.Logged.settled().Lone() == m.Machine {
 		return true
 	}
@@ -75,15 +81,20 @@ func (p Poll) mayGoAlone(m *Member, present []*Member) bool {
 
 // possibleLoneVoters returns the other voters that may have applied rule 4, for all that the sound participants' logs show.
 // Such a one would have committed entries without any of them, so only the register can rule that out.
-func possibleLoneVoters(participants []*Member) (machines []topology.NodeID) {
+func (p Poll) possibleLoneVoters(participants []*Member) (machines []topology.NodeID) {
 	sound := slices.DeleteFunc(slices.Clone(participants), func(m *Member) bool { return !isSound(m) })
 	if len(sound) == 0 {
 		return nil
 	}
 	latest := best(sound)
+	for _, id := range p.Excusals.Unexcused(latest.History.InSync) {
+		if !includes(sound, MachineOf(id)) {
+			machines = append(machines, MachineOf(id))
+		}
+	}
 	vacant := latest.openVacancy(participants)
 	if !AllowsLoneVoter(vacant) {
-		return nil
+		return machines
 	}
 	for _, id := range slices.Concat(latest.Logged.Incoming, latest.Logged.Outgoing) {
 		if MachineOf(id) != MachineOf(vacant) && !includes(sound, MachineOf(id)) {

@@ -26,6 +26,8 @@ type Member struct {
 	DiskGivenUp bool
 	// Forgotten means that the strong log has given up its copy, and so may have lost a founding of its from the register.
 	Forgotten bool
+	// InSync means that it has stayed up in its log's in-sync set, and knows of no excusal. Only the member that decides can say so.
+	InSync bool
 	// overruled means that it calls its disk proven or unproven, and is Behind only by what the others say.
 	// That leaves out one whose name has voted on another machine, since that machine's disk is then a lost one.
 	overruled bool
@@ -51,6 +53,8 @@ type Poll struct {
 	RegisterClosed bool
 	// KnownFounded means that a machine outside the roster has said that the log has had a leader.
 	KnownFounded bool
+	// Excusals are those that the member which decides has heard of.
+	Excusals Excusals
 	// allTold supposes that every machine which answers has been told of every strike.
 	allTold bool
 }
@@ -107,8 +111,9 @@ type Decision struct {
 	// Kept, unless it is empty, is a configuration with a vacant slot, whose machines must stay the voters.
 	Kept Voters
 	// Alone means that the proposer becomes the only voter.
-	Alone bool
-	Doubt Doubt
+	// InSync means that it may only because of an in-sync set, whose arbiters must first grant that.
+	Alone, InSync bool
+	Doubt         Doubt
 	// Founds means that the bootstrap is a founding. It must then be entered in the register, which must still be Register.
 	Founds   bool
 	Register Register
@@ -191,7 +196,7 @@ func (p Poll) remembered(writers []*Member, voters Voters) bool {
 func (p Poll) withoutStaleProofs() Poll {
 	sound := p.those(func(m *Member) bool { return isSound(m) && !m.copiesLoneVoter() })
 	leftBehind := !slices.ContainsFunc(sound, func(m *Member) bool { return p.Register.Knows(m.Answer) }) ||
-		slices.ContainsFunc(possibleLoneVoters(sound), p.forgot)
+		slices.ContainsFunc(p.possibleLoneVoters(sound), p.forgot)
 	members := slices.Clone(p.Members)
 	for index, m := range p.Members {
 		replaced := p.refutes(m)
@@ -336,6 +341,9 @@ func isTrusted(m *Member) bool { return m.Trusted }
 // isSound reports whether a member's disk holds all that it has acknowledged, by proof or by an operator's word.
 func isSound(m *Member) bool { return m.Present && (m.Disk == Proven || m.Trusted) }
 
+// Sound lists the machines of such members.
+func (p Poll) Sound() []topology.NodeID { return machinesOf(p.those(isSound)) }
+
 func canWrite(m *Member) bool { return !m.Hung }
 
 // left returns what remains of a doubt after an operator's word for the participants.
@@ -370,7 +378,7 @@ func (p Poll) check(participants []*Member, absent, struck []topology.NodeID) De
 		return m.Machine != vacant && proposer.Logged.Names(m.Machine)
 	})
 
-	doubtsLoneVoter := len(possibleLoneVoters(participants)) > 0
+	doubtsLoneVoter := len(p.possibleLoneVoters(participants)) > 0
 
 	// A host whose name another has taken still has its proof, just as one that is struck does. A hung member may forget the successor.
 	replaced := p.replaced(participants)

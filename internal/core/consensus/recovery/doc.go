@@ -35,10 +35,12 @@
 //     So the members first look for signs of that, in the other regions and in the other logs on their disks (see check.go).
 //  4. No other rule holds, and a proven member is in every quorum: it is the only voter, or is beside a vacant slot that is marked
 //     to allow this. It becomes the lone voter. Its log takes no client's write that would have to be on two disks.
+//     So may a member of an in-sync set whose arbiters have granted that, since nobody has applied an entry that it lacks.
 //
 // A lone voter is a quorum that rule 1 does not count on. So a copy of its log proves nothing, no word makes up for
 // having missed its founding, and while the best sound log has
-// such a mark and one of its two voters is not sound, any bootstrap is a founding. Only groups that have machines outside their
+// such a mark and one of its two voters is not sound, any bootstrap is a founding. So it is while that log has an in-sync set with a member
+// that is neither sound nor excused. Only groups that have machines outside their
 // roster use the mark: where every machine has every shard, a lone voter would have no other shard to spare.
 // A strong log that has given up a silent machine's copy may have lost its founding. That machine is then taken to have gone alone, if it could have.
 //

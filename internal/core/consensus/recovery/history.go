@@ -36,6 +36,8 @@ type History struct {
 	// At is the term of the latest bootstrap's entry, and Led the latest founding under which the log had had a leader by then.
 	At, Led uint64
 	Splices Splices
+	// InSync ends with any bootstrap or change of voters.
+	InSync InSync
 }
 
 // led returns the latest founding under which the member's log has had a leader. Those since have added nothing but their own entries.
@@ -77,6 +79,7 @@ func first(terms []uint64) uint64 {
 
 // Swapping returns the history after a change that gives votes to machines with these lives and hosts, and leaves these voters.
 func (h History) Swapping(lives []uint64, hosts Hosts, voters Voters) History {
+	h.InSync = InSync{}
 	h.Hosts = h.Hosts.With(hosts).Only(voters.Names)
 	h.Lives = slices.DeleteFunc(WithLives(h.Lives, lives), func(life uint64) bool { return !voters.Names(MachineOf(life)) })
 	h.Struck = slices.DeleteFunc(slices.Clone(h.Struck), func(id topology.NodeID) bool { return VoterOn(lives, id) != 0 })
@@ -266,6 +269,7 @@ func (d Decision) unrelated(sound, seenFoundings bool) (machines []topology.Node
 
 // Encode writes the history.
 func (h History) Encode(w *wire.Writer) {
+	h.InSync.Encode(w)
 	h.Splices.encode(w)
 	encodeOpening(w, h.Hosts)
 	EncodeIDs(w, h.Foundings)
@@ -278,7 +282,7 @@ func (h History) Encode(w *wire.Writer) {
 // DecodeHistory reads what Encode wrote.
 func DecodeHistory(r *wire.Reader) History {
 	return History{
-		Splices: decodeSplices(r), Hosts: decodeOpening(r), Foundings: DecodeIDs(r), Lives: DecodeIDs(r),
+		InSync: DecodeInSync(r), Splices: decodeSplices(r), Hosts: decodeOpening(r), Foundings: DecodeIDs(r), Lives: DecodeIDs(r),
 		Struck: topology.DecodeIDs[topology.NodeID](r), At: r.Fixed(), Led: r.Fixed(),
 	}
 }

@@ -47,6 +47,9 @@ var (
 	// --large-repairs tries node.Limits.LargeRepairs, and is off for as long as that is. Turn it on after a change to
 	// snapshots or rejoining. See journal/large-repairs.md.
 	largeRepairs = flag.Bool("large-repairs", false, "repair as for large shards: with windows, turns and archived logs")
+	// --in-sync-sets tries node.Limits.InSyncSets, and is off for as long as that is. Turn it on after a change to
+	// commits, reads or recovery. See journal/in-sync-sets.md.
+	inSyncSets = flag.Bool("in-sync-sets", false, "keep in-sync sets in regions of five or six, and often take two of a shard's machines at once")
 	// --lasting checks availability too, which faults that pass cannot; how much more that finds was not measured. It is
 	// off because such a run takes longer. Turn it on after a change to elections, recovery or timeouts. See
 	// journal/liveness.md.
@@ -77,6 +80,7 @@ func simulate() (passed bool) {
 	options.Spans = *spans
 	options.Bank = *bank
 	options.LargeRepairs = *largeRepairs
+	options.InSyncSets = *inSyncSets
 	options.Lanes = *lanes
 	if *lasting && *moves {
 		log.Fatal("--lasting makes moves of its own, and could not judge others; leave out --moves")

@@ -1,0 +1,49 @@
+# Two of a shard's machines die at once
+
+## The problem
+
+A write commits on two disks of three. If those two die together, the third cannot say what it lacks, so the shard's stream stops. The other regions then
+show nothing more of that region, and its checkouts fail on every shard until an operator acts ([A1a](bugs/A1a-stopped-shard-holds-back-its-region.md)).
+A [lone voter](lone-voter.md) helped only if the deaths were 15 s apart. The aim was that within 5 s, with no operator, only that shard's keys are affected, and nothing is lost.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| The planner gives a `release` by itself | Reasoned. It refuses the shard's keys to clients who never left a healthy region, which breaks P10 and was bug [A1](bugs/A1-stopped-shard.md). With five machines, two neighbours share 40% of the shards |
+| The survivor goes on with what it has, and the lost tail is merged in later | A client that wrote the tail would not read its own write |
+| Tokens name the shard of their last unreplicated write | Whatever such a client writes before the deaths are noticed spreads the doubt to everyone |
+| Wait for the third's receipt, and mark a late third in the strong log | A follower's death would hold writes for a round trip abroad, and in a cut for good |
+| The same, with the register moved to a Raft group in the region | A new log with its own restarts, moves and recovery |
+| **Wait for the third's receipt, and let two other machines of the region arbitrate** | Built. It is Kafka's in-sync set, with a controller that needs no disk |
+
+We first measured the wait alone, with [a patch](in-sync-sets-trial.patch) that proves nothing. These are nine nodes on a 32-core EPYC, in three alternating runs of 8 s.
+The host took processors away in the first two pairs, so only the third says much.
+
+| a write's p50 / p99, ms | as it was | with the wait |
+| --- | --- | --- |
+| 20,000 a second | 2.6 / 5.2, 6.5 / 20.1, **2.5 / 4.6** | 3.0 / 7.2, 2.6 / 4.8, **2.5 / 4.6** |
+| 400,000 a second | 7.1 / 16.6, 20.1 / 58.1, **4.4 / 9.7** | 22.3 / 55.6, 5.1 / 12.4, **5.2 / 11.6** |
+
+We had guessed that a receipt, which needs no sync, would always come first. It does at low load. At the peak it waits for the busier of two lanes.
+A region of three or four machines can have no lone voter, so it keeps no set and pays nothing.
+
+## What was built
+
+A log entry names the **in-sync set**, and two **arbiters**: processes of the region that do not hold the shard.
+
+1. No machine applies a later entry until each member has it in memory, or has been excused. No read ends until each has answered, or has been excused.
+2. Either arbiter excuses a member, or the member does so itself. The leader then records the smaller set, so a second death is covered however soon it follows.
+3. A member that has stayed up, and has no leader for a second, asks both arbiters. With both grants it becomes the lone voter, through the register as before.
+
+An arbiter never both excuses and grants, and once restarted it does neither. So a member with both grants has all that was ever applied, and the other two, if they still run, can apply and read nothing more.
+They may have *committed* more, which nobody was told and which the founding discards. A bootstrap that lacks an unexcused member is a founding, so the register orders it against that member's.
+
+| detail | why |
+| --- | --- |
+| The wait is before applying, not before the reply | A reader at a follower could otherwise see a write that the survivor lacks |
+| Members go by the end of their logs, and a change is proposed only after the excusals | An uncommitted entry that ended the set would otherwise let two members bootstrap without the register, beside a third that claims the old set |
+| An excusal is of one member | Ending the whole set at the first death would leave the next few milliseconds uncovered, and racks do not fail in one instant |
+| Lateness beyond one tick draws on an allowance of 40 ms, which returns at 2% | A plain timeout would wait for ever for a member that is always 30 ms late |
+| A member is taken back only when its round trip is within 5 ms of the other follower's | With a back-off alone, one that lagged by 10 or 30 ms came back every few seconds and delayed a write each time |
+| The leader ends the set when the register has been closed for 1.5 s | Nobody could go on alone in a cut, so nothing should wait |
