@@ -1,0 +1,86 @@
+package script
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/parse"
+)
+
+// chunkName is what Redis calls a script in its errors.
+const chunkName = "user_script"
+
+// mostCachedBytes bounds the sources in a Cache. Their code takes some tens of times that.
+const mostCachedBytes = 128 << 10
+
+// Cache keeps compiled scripts, which saves time and changes no result. The zero value is empty.
+type Cache struct {
+	programs map[string]*lua.FunctionProto
+	bytes    int
+}
+
+// Check returns the error that Run would give for a script that does not compile.
+func Check(source []byte) error {
+	_, err := compile(source)
+	return err
+}
+
+func (c *Cache) compile(source []byte) (*lua.FunctionProto, error) {
+	if program := c.programs[string(source)]; program != nil {
+		return program, nil
+	}
+	program, err := compile(source)
+	if err != nil {
+		return nil, err
+	}
+	const leastBytes = 256
+	size := max(len(source), leastBytes)
+	if c.programs == nil || c.bytes+size > mostCachedBytes {
+		*c = Cache{programs: map[string]*lua.FunctionProto{}}
+	}
+	c.programs[string(source)] = program
+	c.bytes += size
+	return program, nil
+}
+
+// refusal is the panic by which the rewriter rejects a script.
+type refusal string
+
+func compile(source []byte) (program *lua.FunctionProto, err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case refusal:
+			err = compileError(string(cause))
+		default:
+			err = compileError("the compiler could not take it")
+		}
+	}()
+	if bytes.HasPrefix(source, []byte("#!")) {
+		return nil, compileError("a first line with #! is not supported")
+	}
+	chunk, err := parse.Parse(bytes.NewReader(source), chunkName)
+	if err == nil {
+		program, err = lua.Compile(new(rewriter).block(chunk), chunkName)
+	}
+	if err != nil {
+		return nil, compileError(err.Error())
+	}
+	dropArgTables(program)
+	return program, nil
+}
+
+func compileError(reason string) error {
+	return errors.New("Error compiling script: " + fmt.Sprintf("%.200s", strings.Join(strings.Fields(reason), " ")))
+}
+
+// dropArgTables keeps the interpreter from making one of its own tables for Lua 5.0's variable "arg".
+func dropArgTables(program *lua.FunctionProto) {
+	program.IsVarArg &^= lua.VarArgNeedsArg
+	for _, inner := range program.FunctionPrototypes {
+		dropArgTables(inner)
+	}
+}

@@ -1,0 +1,228 @@
+package script
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"encoding/hex"
+	"math"
+	"strconv"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"github.com/quayside/tidemark/internal/model/resp"
+)
+
+// This file has the library "redis", and converts between replies and Lua's values.
+
+// A table with one of these fields stands for an error or a status.
+const (
+	errorTag  = lua.LString("err")
+	statusTag = lua.LString("ok")
+)
+
+const (
+	// MostReplyBytes bounds what a script returns.
+	MostReplyBytes = 4 << 20
+	mostReplyDepth = 32
+	mostLineBytes  = 1 << 10
+)
+
+const (
+	replyTooLarge = exhausted("the script's reply is over 4 MiB; its writes stay")
+	replyTooDeep  = exhausted("the script's reply has tables nested over 32 deep; its writes stay")
+)
+
+// Digest returns the name by which EVALSHA knows a script.
+func Digest(source []byte) string {
+	sum := sha1.Sum(source)
+	return hex.EncodeToString(sum[:])
+}
+
+func redisLibrary() *table {
+	return library(map[string]builtin{
+		"call":         callOrThrow,
+		"pcall":        func(r *run) int { return r.returns(r.command()) },
+		"error_reply":  makeError,
+		"status_reply": func(r *run) int { return r.returns(r.tag(statusTag, r.text(1))) },
+		"sha1hex": func(r *run) int {
+			r.step(8 + len(r.text(1))/16)
+			return r.returns(lua.LString(Digest([]byte(r.text(1)))))
+		},
+		"log":                func(*run) int { return 0 },
+		"replicate_commands": func(r *run) int { return r.returns(lua.LTrue) },
+		"setresp":            setProtocol,
+	}, map[string]lua.LValue{
+		"LOG_DEBUG": lua.LNumber(0), "LOG_VERBOSE": lua.LNumber(1), "LOG_NOTICE": lua.LNumber(2), "LOG_WARNING": lua.LNumber(3),
+	})
+}
+
+func setProtocol(r *run) int {
+	if r.number(1) != 2 {
+		r.fail("scripts see replies only as in RESP2")
+	}
+	return 0
+}
+
+func makeError(r *run) int {
+	text := strings.TrimPrefix(r.text(1), "-")
+	r.scan(len(text))
+	if !strings.Contains(text, " ") {
+		r.allocate(len(text))
+		text = "ERR " + text
+	}
+	return r.returns(r.tag(errorTag, text))
+}
+
+func (r *run) tag(tag lua.LString, text string) lua.LValue {
+	t := r.newTable()
+	t.set(r.Meter, tag, lua.LString(text))
+	return t.value()
+}
+
+func (r *run) tagged(value lua.LValue, tag lua.LString) (text string, has bool) {
+	t := tableOf(value)
+	if t == nil {
+		return "", false
+	}
+	found, has := t.get(r.Meter, tag).(lua.LString)
+	return string(found), has
+}
+
+func callOrThrow(r *run) int {
+	reply := r.command()
+	if _, failed := r.tagged(reply, errorTag); failed {
+		r.throw(reply)
+	}
+	return r.returns(reply)
+}
+
+// command runs the one that the arguments spell.
+func (r *run) command() lua.LValue {
+	if r.count() == 0 {
+		return r.tag(errorTag, "ERR Please specify at least one argument for this redis lib call")
+	}
+	r.step(32 + 8*r.count())
+	words := make([][]byte, r.count())
+	for index := range words {
+		word, valid := r.toWord(r.argument(index + 1))
+		if !valid {
+			return r.tag(errorTag, "ERR Lua redis lib command arguments must be strings or integers")
+		}
+		r.allocate(len(word))
+		words[index] = []byte(word)
+	}
+	r.calling = true
+	reply := r.call(words)
+	r.calling = false
+	r.allocate(len(reply))
+	value, _ := r.fromReply(reply)
+	return value
+}
+
+// toWord keeps all of a number's digits, which Lua's own conversion does not.
+func (r *run) toWord(value lua.LValue) (word string, valid bool) {
+	number, isNumber := value.(lua.LNumber)
+	if !isNumber {
+		return r.toText(value)
+	}
+	if whole := float64(number); whole == math.Trunc(whole) && math.Abs(whole) < 1<<63 {
+		return strconv.FormatInt(int64(whole), 10), true
+	}
+	return r.formatNumber(float64(number), 17), true
+}
+
+func (r *run) fromReply(reply []byte) (value lua.LValue, rest []byte) {
+	r.step(1)
+	line, rest, _ := bytes.Cut(reply[1:], []byte("\r\n"))
+	switch reply[0] {
+	case '+':
+		return r.tag(statusTag, string(line)), rest
+	case '-':
+		return r.tag(errorTag, string(line)), rest
+	}
+	number, _ := strconv.ParseInt(string(line), 10, 64)
+	switch {
+	case reply[0] == ':':
+		return lua.LNumber(number), rest
+	case number < 0:
+		return lua.LFalse, rest
+	case reply[0] == '$':
+		return lua.LString(rest[:number]), rest[number+2:]
+	}
+	t := r.newTable()
+	for range number {
+		value, rest = r.fromReply(rest)
+		t.push(r.Meter, value)
+	}
+	return t.value(), rest
+}
+
+func (r *run) appendReply(reply []byte, value lua.LValue, depth int) []byte {
+	r.step(1)
+	text, isText := value.(lua.LString)
+	if len(reply)+len(text) > MostReplyBytes {
+		panic(replyTooLarge)
+	}
+	if isText {
+		r.allocate(len(text))
+		return resp.AppendBulkString(reply, string(text))
+	}
+	if number, isNumber := value.(lua.LNumber); isNumber {
+		return resp.AppendInteger(reply, truncate(float64(number)))
+	}
+	if value == lua.LTrue {
+		return resp.AppendInteger(reply, 1)
+	}
+	if t := tableOf(value); t != nil {
+		return r.appendTable(reply, t, depth)
+	}
+	return resp.AppendNil(reply)
+}
+
+func (r *run) appendTable(reply []byte, t *table, depth int) []byte {
+	if text, isError := r.tagged(t.value(), errorTag); isError {
+		r.step(min(len(text), mostLineBytes) / 8)
+		return appendLine(reply, '-', text)
+	}
+	if text, isStatus := r.tagged(t.value(), statusTag); isStatus {
+		r.step(min(len(text), mostLineBytes) / 8)
+		return appendLine(reply, '+', text)
+	}
+	if depth == mostReplyDepth {
+		panic(replyTooDeep)
+	}
+	count := 0
+	for count < len(t.list) && t.list[count] != lua.LNil {
+		count++
+	}
+	reply = resp.AppendArray(reply, count)
+	for _, element := range t.list[:count] {
+		reply = r.appendReply(reply, element, depth+1)
+	}
+	return reply
+}
+
+func (r *run) failureReply(failure lua.LValue) []byte {
+	if text, isError := r.tagged(failure, errorTag); isError {
+		return errorReply(text)
+	}
+	if text, isText := r.toText(failure); isText {
+		return errorReply("ERR " + text)
+	}
+	return errorReply("ERR the script raised an error with a " + typeName(failure) + " value")
+}
+
+func errorReply(text string) []byte { return appendLine(nil, '-', text) }
+
+// appendLine keeps a script's text from ending the line, and so from forging further replies.
+func appendLine(reply []byte, kind byte, text string) []byte {
+	reply = append(reply, kind)
+	for _, c := range []byte(text[:min(len(text), mostLineBytes)]) {
+		if c == '\r' || c == '\n' {
+			c = ' '
+		}
+		reply = append(reply, c)
+	}
+	return append(reply, "\r\n"...)
+}
