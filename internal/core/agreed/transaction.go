@@ -82,6 +82,9 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 	for _, step := range steps {
 		t.end += stampsPerCommand * hlc.Timestamp(len(step.Commands))
 	}
+	if c.HasScript() {
+		t.end += scriptStamps
+	}
 	for _, key := range t.keys {
 		m.outcome.Awaited = max(m.outcome.Awaited, evaluate.Premature(inHand.turnTo(key), command.Lifetime{}, t.end, m.reading.Earliest))
 	}
@@ -93,6 +96,9 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 		return replyAborted
 	}
 	if refusal := evaluate.RefuseSteps(inHand.turnTo, steps); refusal != nil {
+		return refusal
+	}
+	if refusal := evaluate.CrowdsScripts(inHand.turnTo, steps); refusal != nil {
 		return refusal
 	}
 	if len(t.keys) > 1 {
@@ -113,7 +119,12 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 		}
 	}
 	journaled := m.journal.Last()
-	reply := evaluate.RunSteps(steps, t.run)
+	var reply []byte
+	if c.HasScript() {
+		reply = t.runWithScripts(steps)
+	} else {
+		reply = evaluate.RunSteps(steps, t.run)
+	}
 	inHand.record.Handle(len(reply))
 	if len(t.keys) > 1 && m.journal.Last() > journaled {
 		m.ties.Tie(m.clock, t.members())
@@ -132,7 +143,7 @@ func (t *transaction) members() []ties.Member {
 // opening returns the write for which the first key is settled if it has expired, before any step. If the first step replaces
 // the key, the others find a new one, and so none has to wait for word of an extension. Otherwise any of them might.
 func (t *transaction) opening(first command.Step) *command.Command {
-	if len(first.Commands) == 0 || !first.Commands[0].Operation.Writes() {
+	if first.Script != nil || len(first.Commands) == 0 || !first.Commands[0].Operation.Writes() {
 		return &command.Command{Operation: command.Persist, Key: t.keys[0]}
 	}
 	opening := first.Commands[0]

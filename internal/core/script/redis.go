@@ -5,6 +5,7 @@ import (
 	"crypto/sha1"
 	"encoding/hex"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -183,7 +184,7 @@ func (r *run) appendReply(reply []byte, value lua.LValue, depth int) []byte {
 func (r *run) appendTable(reply []byte, t *table, depth int) []byte {
 	if text, isError := r.tagged(t.value(), errorTag); isError {
 		r.step(min(len(text), mostLineBytes) / 8)
-		return appendLine(reply, '-', text)
+		return appendError(reply, text)
 	}
 	if text, isStatus := r.tagged(t.value(), statusTag); isStatus {
 		r.step(min(len(text), mostLineBytes) / 8)
@@ -213,7 +214,21 @@ func (r *run) failureReply(failure lua.LValue) []byte {
 	return errorReply("ERR the script raised an error with a " + typeName(failure) + " value")
 }
 
-func errorReply(text string) []byte { return appendLine(nil, '-', text) }
+func errorReply(text string) []byte { return appendError(nil, text) }
+
+// reservedClasses are those on which clients act. Most promise that nothing was applied, and so lead to a second run.
+var reservedClasses = strings.Fields(`NOQUORUM BEHIND OVERLOADED UNKNOWN UNAVAILABLE BADTOKEN LEVEL LOSTPLACE CROSSSLOT EXECABORT CLOSED
+	NOAUTH WRONGPASS NOPERM NOSCRIPT MOVED ASK TRYAGAIN LOADING READONLY CLUSTERDOWN MASTERDOWN NOREPLICAS`)
+
+func appendError(reply []byte, text string) []byte {
+	text = text[:min(len(text), mostLineBytes)]
+	claim := strings.TrimPrefix(strings.TrimLeft(text, spaces), "ERR ") // some clients look past that
+	class := claim[:len(claim)-len(strings.TrimLeft(claim, "ABCDEFGHIJKLMNOPQRSTUVWXYZ"))]
+	if slices.Contains(reservedClasses, class) || claim == "" {
+		text = "ERR the script says: " + text
+	}
+	return appendLine(reply, '-', text)
+}
 
 // appendLine keeps a script's text from ending the line, and so from forging further replies.
 func appendLine(reply []byte, kind byte, text string) []byte {

@@ -14,6 +14,8 @@ type Step struct {
 	Shape    Shape
 	// Reply is for a step with no commands, such as PING, whose reply is known when it is queued.
 	Reply []byte
+	// Script is for a step whose shape is Scripted. Its commands only name its keys.
+	Script *Script
 }
 
 // ParseStep reads a step from its words, with which it shares memory. An error must abort the transaction.
@@ -91,6 +93,9 @@ func (s *Step) encode() []byte {
 	for index := range s.Commands {
 		s.Commands[index].Encode(&w)
 	}
+	if s.Script != nil {
+		s.Script.encode(&w)
+	}
 	w.Raw(s.Reply)
 	return w.Bytes
 }
@@ -105,6 +110,10 @@ func (s *Step) decode(r *wire.Reader) {
 		var c Command
 		c.Decode(r)
 		s.Commands = append(s.Commands, c)
+	}
+	if s.Shape == Scripted {
+		s.Script = decodeScript(r)
+		return
 	}
 	s.Reply = r.Rest()
 	if (len(s.Commands) == 0) == (len(s.Reply) == 0) {

@@ -54,6 +54,8 @@ const (
 	ScoredMember
 	// IfNoneExist is only for a step. Its commands run, and it gives 1, unless any of their keys exists.
 	IfNoneExist
+	// Scripted is only for a step that is a script. Its reply may be anything, with nil at any depth.
+	Scripted
 )
 
 // Syntaxes lists every data command. It is read-only.
@@ -69,6 +71,7 @@ func listSyntaxes() []Syntax {
 			all = append(all, syntax)
 		}
 	}
+	all = append(all, scriptSyntaxes...)
 	return append(all, atomicSyntax, setManySyntax, setManyNewSyntax)
 }
 

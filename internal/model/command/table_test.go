@@ -50,7 +50,7 @@ func TestTheRowsAreConsistent(t *testing.T) {
 		if !o.known() && !reflect.ValueOf(row).IsZero() {
 			t.Errorf("operation %d has no version", o)
 		}
-		strongRead := o == ReadTransaction || o == GetWatch || o == Reserved
+		strongRead := o == ReadTransaction || o == GetWatch || o == Reserved || o == ScriptReads
 		if !o.Writes() && (o.Conditional() != strongRead || !o.Reveals()) {
 			t.Errorf("operation %d is a read with a write's flags", o)
 		}
@@ -77,6 +77,7 @@ func TestWhateverIsParsedSurvivesEncoding(t *testing.T) {
 	reached := map[Operation]bool{
 		Import: true, ImportDeadline: true, ImportMembers: true, LapseReservations: true, ImportReservations: true,
 		WriteTransaction: true, ReadTransaction: true, GetWatch: true, // see transaction_test.go
+		ScriptWrites: true, ScriptReads: true, // see script_test.go
 	}
 	for _, syntax := range Syntaxes {
 		for _, rest := range []string{

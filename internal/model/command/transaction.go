@@ -65,11 +65,15 @@ func (t *Transaction) Add(step Step) *Error {
 	for _, c := range step.Commands {
 		size.words += 1 + len(c.Arguments)
 	}
+	if step.Script != nil {
+		size.words += len(step.Script.Arguments)
+	}
 	if size.commands > MaxSteps || size.bytes > MaxCommandBytes || size.words > MaxWords {
 		return errTransactionTooLarge
 	}
 	t.size = size
 	t.steps = append(t.steps, encoded)
+	t.writes = t.writes || step.Script != nil // which only a log runs
 	for _, c := range step.Commands {
 		if len(t.keys) == 0 || !bytes.Equal(c.Key, t.keys[len(t.keys)-1]) {
 			t.keys = append(t.keys, bytes.Clone(c.Key))
@@ -198,6 +202,9 @@ func (c *Command) wellFormed() bool {
 		stepReader := wire.NewReader(encoded)
 		step.decode(stepReader)
 		commands += max(1, len(step.Commands))
+		if step.Script != nil && !c.Operation.Writes() {
+			return false
+		}
 		if stepReader.Err() != nil || commands > MaxSteps || slices.ContainsFunc(step.Commands, c.cannotHold) {
 			return false
 		}

@@ -40,7 +40,10 @@ func AppendSimple(dst []byte, text string) []byte {
 // AppendError appends an error whose first word is class.
 func AppendError(dst []byte, class, message string) []byte {
 	dst = appendLine(append(dst, '-'), class)
-	return append(appendLine(append(dst, ' '), message), '\r', '\n')
+	if message != "" {
+		dst = appendLine(append(dst, ' '), message)
+	}
+	return append(dst, '\r', '\n')
 }
 
 // AppendCommand appends a command as a client sends it.

@@ -27,6 +27,8 @@ const (
 	SeveralKeysVariable = "TIDEMARK_SEVERAL_KEYS"
 	// InSyncSetsVariable names the one that turns on node.Limits.InSyncSets, if it is 1.
 	InSyncSetsVariable = "TIDEMARK_IN_SYNC_SETS"
+	// ScriptsVariable names the one that turns on server.Config.Scripts, if it is 1.
+	ScriptsVariable = "TIDEMARK_SCRIPTS"
 	// coresPerLane leaves the rest for clients' connections, checkpoints, compactions and the kernel.
 	coresPerLane = 2
 )
@@ -237,3 +239,5 @@ func (l *lane) startCall(call server.Call) {
 		l.core.Serve(call.Request, call.Done)
 	}
 }
+
+func scripts() bool { return os.Getenv(ScriptsVariable) == "1" }

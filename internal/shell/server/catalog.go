@@ -103,6 +103,9 @@ func commandKeys(words [][]byte) ([]byte, *command.Error) {
 	switch {
 	case syntax == nil && localByName[keyword(words[0])] == nil:
 		return nil, command.Errorf(command.Invalid, "Invalid command specified")
+	case syntax != nil && syntax.RunsScript() && command.FitsArity(len(words), syntax.Arity):
+		keys, _, err := command.ScriptKeys(words[1:])
+		return keysReply(keys), err
 	case syntax != nil && syntax.Operation.IsTransaction():
 		return transactionKeys(words)
 	case syntax == nil || syntax.Keys == command.NoWord:
