@@ -226,7 +226,7 @@ func TestTheStepsCoverEveryCommand(t *testing.T) {
 		covered[syntaxOf(s.line).Name] = true
 	}
 	for _, syntax := range command.Syntaxes {
-		if !covered[syntax.Name] {
+		if !covered[syntax.Name] && !syntax.RunsScript() { // those have TestScripts
 			t.Errorf("no step sends %s", syntax.Name)
 		}
 	}

@@ -36,6 +36,7 @@ func (c *caller) auditTransactions(stop chan bool) {
 				name := fmt.Sprint(teller.prefix, round)
 				teller.checkAndSet(l, name+"w")
 				teller.addOnce(stop, l, name+"a")
+				teller.addByScripts(stop, l, name+"s")
 				teller.readSigned(l, one(teller.rng, []string{eventual, causal, strong}))
 				teller.disturbWatch(name)
 			}
@@ -135,12 +136,16 @@ func (c *caller) checkAndSet(l *signedHash, name string) {
 		})
 		return err
 	}, l.key)
-	_, isServer := err.(redis.Error)
-	switch {
-	case err == nil:
+	if err == nil {
 		c.see(l, after.Val(), least+1, true)
 		c.count("watched transactions", 1)
-	case isServer && before(err.Error(), " ") != "UNKNOWN":
+	}
+	c.noteRefusal(l, name, err)
+}
+
+// noteRefusal holds a transaction to an error which says that it did nothing.
+func (c *caller) noteRefusal(l *signedHash, name string, err error) {
+	if _, isServer := err.(redis.Error); isServer && before(err.Error(), " ") != "UNKNOWN" {
 		l.Lock()
 		defer l.Unlock()
 		l.failed[name] = true

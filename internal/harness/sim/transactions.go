@@ -13,7 +13,7 @@ import (
 
 // Transactions are tried in three ways. Tellers work on ledgers, which package check judges for atomicity, order and
 // watches. Some of the recorded strong operations go as transactions of one step. And the scribbler's commands are
-// joined at random, which must leave every replica alike.
+// joined at random, which must leave every replica alike. Lua scripts stand in for some of each.
 
 // transacts reports whether the run has transactions, as half of those that can do.
 func (r *run) transacts() bool {
@@ -26,6 +26,7 @@ func (r *run) startTellers() {
 		return
 	}
 	teller := traffic.Teller[command.Past]{Ledgers: r.traffic.Ledgers(), Random: r.Random, Send: r.sendForTeller}
+	teller.Scripts = true
 	r.bookKeys = append(r.bookKeys, teller.Keys[:]...)
 	for range tellers {
 		r.work(func() {
@@ -69,7 +70,7 @@ func (r *run) callRecorded(machine *world.Machine, operation history.Operation, 
 		return response, outcomeOf(response)
 	}
 	whole := *request
-	whole.Command = parse(command.Strong, traffic.Atomic(operation.Words)...).Command
+	whole.Command = parse(command.Strong, traffic.Atomic(traffic.StepOf(operation, true))...).Command
 	response := machine.Call(&whole)
 	return response, traffic.OutcomeOfStep(outcomeOf(response))
 }
@@ -102,6 +103,11 @@ func (r *run) countTransaction(last history.Operation) {
 	}
 }
 
+// scribblingScript writes all that could differ between replicas.
+const scribblingScript = `local fields = {b = math.random(), a = table.concat(redis.call('TIME')), c = redis.call('PTTL', KEYS[1]) ^ 0.3}
+for name, value in pairs(fields) do redis.pcall('HSET', KEYS[1], 'x', name .. tostring(value) .. tostring(fields)) end
+return redis.pcall('PEXPIRE', KEYS[1], math.random(1000))`
+
 func (r *run) scribbleAtomically() {
 	r.Sleep(r.Between(0, 200*time.Millisecond))
 	key := pick(r.Random, scribbledKeys...)
@@ -112,6 +118,10 @@ func (r *run) scribbleAtomically() {
 		} else {
 			steps[index] = r.drawScribble(key)
 		}
+	}
+	if len(steps)%3 == 0 {
+		steps[0] = traffic.AsScript(steps[0])
+		steps[1] = []string{"EVAL", scribblingScript, "1", key}
 	}
 	request := parse(command.Strong, traffic.Atomic(steps...)...)
 	machine := pick(r.Random, r.Machines...)

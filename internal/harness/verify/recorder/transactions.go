@@ -38,19 +38,29 @@ func (r *Recorder) startTellers(ctx context.Context, running *sync.WaitGroup) {
 	}
 }
 
+// hasScripts reports whether no node has them switched off. That is said before a script's level is refused.
+func (r *Recorder) hasScripts() bool {
+	return r.noNodeRejects([]string{"EVAL", "", "0"})
+}
+
 // openBank does so unless some node allows a transaction only one key. That is refused before its level is.
 func (r *Recorder) openBank() {
-	open := r.newConnections()
-	defer open.close()
-	probe := history.Operation{Level: command.Eventual, Words: traffic.Atomic([]string{"EXISTS", "{a}1", "{a}2"}), Timeout: askingTimeout}
-	for _, node := range r.nodes {
-		if outcome, _ := open.perform(r.addresses[node.Name], probe, nil); outcome.Class() == string(command.Invalid) {
-			return
-		}
-	}
-	if len(r.accounts) == 0 {
+	if len(r.accounts) == 0 && r.noNodeRejects(traffic.Atomic([]string{"EXISTS", "{a}1", "{a}2"})) {
 		r.accounts = r.ledgers.OpenBank()
 	}
+}
+
+// noNodeRejects sends every node a strong command at a weaker level, so that none runs it.
+func (r *Recorder) noNodeRejects(words []string) bool {
+	open := r.newConnections()
+	defer open.close()
+	probe := history.Operation{Level: command.Eventual, Words: words, Timeout: askingTimeout}
+	for _, node := range r.nodes {
+		if outcome, _ := open.perform(r.addresses[node.Name], probe, nil); outcome.Class() == string(command.Invalid) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Recorder) teller(open connections, number int) traffic.Teller[string] {
@@ -106,7 +116,7 @@ func (r *Recorder) performSomehow(open connections, operation history.Operation,
 		return open.perform(address, operation, tokens)
 	}
 	outcome, token := outcomeOf(open.pipeline(address, operation.Timeout+patience,
-		[]string{"MULTI"}, operation.Words, append(prefixOf(operation, tokens), "EXEC")))
+		[]string{"MULTI"}, traffic.StepOf(operation, r.ledgers.Scripts), append(prefixOf(operation, tokens), "EXEC")))
 	return traffic.OutcomeOfStep(outcome), token
 }
 

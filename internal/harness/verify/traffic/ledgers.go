@@ -15,7 +15,9 @@ import (
 // Ledgers makes the requests that history.Ledgers records. Any number of tellers may use it at once.
 type Ledgers struct {
 	// Keys has a ledger that weaker writes leave alone, and then one that they disturb.
-	Keys    [2]string
+	Keys [2]string
+	// Scripts means that the cluster runs them. It must be set before any teller starts.
+	Scripts bool
 	prefix  string
 	nodes   []Node
 	timeout time.Duration
@@ -77,6 +79,9 @@ func (t Teller[Token]) addBlindly(key string, node Node) {
 		[]string{"HSET", key, history.AuthorField, transaction.Name},
 		[]string{"HINCRBY", key, history.CreditField, strconv.Itoa(amount)},
 		[]string{"HGETALL", key})
+	if t.Scripts && amount%2 == 1 {
+		words = addByScript(transaction, amount)
+	}
 	attempt := t.operation(node, command.Strong, words...)
 	attempt.Bare = t.Random.IntN(3) == 0
 	t.commit(transaction, attempt)
