@@ -38,7 +38,7 @@ func TestAScriptSurvivesEncoding(t *testing.T) {
 // A log's scripts are run again by later releases, whose parsers must read their calls as this one's does.
 // If this fails, have ParseCall give the old result in the old versions, and pin the new version beside them.
 func TestWhatScriptsMayCallIsPinned(t *testing.T) {
-	const pinned = "?"
+	const pinned = "f0461ed21e8f0538"
 	words := strings.Fields(`k k k 0 1 1 2 -1 1.5 (1 inf x * - + 1-1 ~ = 9223372036854775807 NX XX GT LT CH INCR GET IFEQ IFNE EX PX
 		EXAT PXAT KEEPTTL PERSIST BYINT LBOUND UBOUND BYSCORE BYLEX REV LIMIT WITHSCORES COUNT MAXLEN MINID NOMKSTREAM`)
 	caller := Step{Commands: []Command{{Operation: ScriptWrites, Key: []byte("k")}}}
