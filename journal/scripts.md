@@ -1,0 +1,65 @@
+# Lua scripts
+
+## The problem
+
+No common library for locks or rate limits worked, since all nine that were tried use Lua. redis-py's lock was the worst: `SET NX` granted it,
+and the script that releases it was refused, so it was held for ever. `WATCH` is no substitute. Only one of the transactions that overlap on a key can win,
+and a prototype finished 81 of them in 5 s on a hot key, against 3,155 scripts.
+
+## Where a script runs
+
+| option | fault |
+| --- | --- |
+| once, at the coordinator, with its reads validated in the log | It is a watch again, and fails on the hot keys that limiters are. |
+| once, at the strong leader, which logs the effects | The leader would need the state as of its last proposal, and not its last applied entry. Nothing else here has that. |
+| **in the log, on all nine replicas** | The interpreter becomes part of the log's format. |
+
+The last was chosen. A script is a step of a [transaction](transactions.md), and inherits its barrier, offer, `ONCE` id, rights, deadlines and
+[ties](several-keys-at-once.md). Its `KEYS` stand in the step as commands that are never run, so none of that code knows of scripts.
+
+A transaction's limits are decided before its first step, from a forecast. A script has none, so from the first script on each command is counted as it comes.
+That includes the plain steps behind it, since the script may have made their key large.
+
+Scripts that only read go through the log too. As strong reads they would have saved an entry, but a node answers all the reads that are ready in one event, and
+nothing could have told beforehand that each would take 40 ms. An entry stops once it has done its share.
+
+Entries carry the source. A replicated table of scripts would save one or two kilobytes an entry, but would have to be in every shard, snapshot and backup,
+and would need a rule for deletion. Every stock client already copes with `NOSCRIPT`.
+
+## How much of gopher-lua is left
+
+Its parser, compiler and instruction loop are used, and nothing else.
+
+| part | what was wrong | what replaces it |
+| --- | --- | --- |
+| its library | It prints addresses, fills tables in the order of a Go map, and has no bounds. | our own, in which each function pays before it works |
+| its tables | `t[60000000] = 1` allocates about a gigabyte, and `#t` and `next` can take time in proportion to that. | our own, as userdata with one shared metatable |
+| `^`, `exp`, `log` | Go computes them differently on amd64 and arm64. | series in `math/big`, at 96 bits |
+| `%`, `..`, numerals | `%` rounds unlike Lua 5.1, `..` writes 17 digits and not 14, and `010` is eight. | calls that the rewriter puts in |
+| `pcall` | A caught error closes every upvalue, so a closure and its parent then see different variables. | a fresh interpreter for each protected call |
+
+The prototype charged every instruction for the longest string so far, since any might compare it. One argument of 1 MiB would then have left a script a few dozen
+instructions. The rewriter charges the comparison itself.
+
+The library is read-only, as in Redis 7, so all runs share it.
+
+### The compiler's mistakes
+
+I expected the trouble to be in the library. Random programs, compared with Redis 7.0, disagreed in five of the first twenty, and each time the compiler was at fault:
+
+- `local f = function` is compiled as `local function f`, so a wrapper calls itself for ever.
+- `break` from an inner block leaves its upvalues open.
+
+Reading the compiler then showed four more shapes that looked unsafe: an assignment to several locals, a jump back to a jump, a generic `for` with fewer than three
+values, and a load of nil that is merged across a label. `workarounds.go` keeps each from it. After that 20,000 programs agreed.
+
+An interpreter of our own over gopher-lua's syntax tree would need none of those, and would be little longer than the rewriter. It was not built, so that claim is untested.
+It is the way to go if a tester finds more such mistakes, and must then come before version 5 is released, since the count of steps would change.
+
+## What keeps results the same
+
+- `testdata/pinned.txt` has about 120 scripts with their replies, steps and bytes. It gives the same on amd64, on amd64 with fused multiply-add allowed (`GOAMD64=v3`), and on arm64 under QEMU.
+- A script can see how its commands are parsed. So the names that it may call are listed by version, errors that Tidemark might reword are replaced by one fixed text,
+  and a digest of 270,000 random calls is pinned.
+- The cache of compiled scripts differs between replicas, so an entry's effort counts every script as compiled.
+- A panic inside the interpreter becomes an error reply, since it would otherwise stop all nine replicas at the same entry. A panic inside a command is passed on.
