@@ -12,7 +12,7 @@ import (
 
 // An arbiter either excuses a member of an in-sync set or grants that it goes on alone, whichever is asked first, and never both.
 // One arbiter's excusal is enough, and a grant takes all of them, so no member gets both from different ones either.
-// A set names each arbiter's process. So the rulings need no disk, and a later process, which has forgotten them, gives none.
+// A set names each arbiter's process. So an excusal needs no disk, and a later process, which has forgotten it, grants nothing.
 
 // petition asks that members of a set be excused, or, if it claims, that they may go on alone.
 type petition struct {
@@ -50,49 +50,84 @@ func decodeRuling(r *wire.Reader) ruling {
 // docket is what an arbiter keeps for one shard.
 type docket struct {
 	latest ruling
-	// lastGranted is the latest set in which it has granted anything.
-	lastGranted raftlog.Point
+	// lastGranted is the latest set in which it has granted anything. Recorded is that as the disk has it, and recording as it will.
+	lastGranted, recorded, recording raftlog.Point
 }
 
-// rule decides a petition. Of earlier sets it grants nothing, and so may excuse whoever it cannot already have granted.
+// rule decides a petition to this process.
 func (d *docket) rule(p petition) ruling {
 	if d.latest.since.Before(p.set.Since) {
 		d.latest = ruling{since: p.set.Since}
 	}
 	if p.set.Since != d.latest.since {
-		if p.claims || !d.lastGranted.Before(p.set.Since) {
-			return ruling{since: p.set.Since}
-		}
-		return ruling{since: p.set.Since, excused: p.members}
+		return d.ruleOnClosed(p)
 	}
 	for _, member := range p.members {
 		switch decided := slices.Contains(d.latest.excused, member) || slices.Contains(d.latest.granted, member); {
 		case decided || !slices.Contains(p.set.Members, member):
 		case p.claims:
 			d.latest.granted = append(d.latest.granted, member)
-			d.lastGranted = p.set.Since
 		default:
 			d.latest.excused = append(d.latest.excused, member)
 		}
 	}
+	if len(d.latest.granted) > 0 && d.lastGranted.Before(d.latest.since) {
+		d.lastGranted = d.latest.since
+	}
 	return d.latest
 }
 
-// arbiter is a lane's part as the arbiter of its shards' sets.
-type arbiter struct{ dockets map[topology.ShardID]*docket }
-
-// hear rules on a petition, if its set names this process.
-func (a *arbiter) hear(h *Host, log peers.Address, from topology.NodeID, p petition) {
-	if !slices.Contains(p.set.Arbiters, recovery.Arbiter{Machine: h.Peers.Self(), Boot: h.Peers.Boot()}) {
-		return
+// ruleOnClosed is for an earlier set, or an earlier process's. Nothing more is granted in those,
+// so it excuses any member unless something may have been granted already.
+func (d *docket) ruleOnClosed(p petition) ruling {
+	if p.claims || !d.lastGranted.Before(p.set.Since) {
+		return ruling{since: p.set.Since}
 	}
+	return ruling{since: p.set.Since, excused: p.members}
+}
+
+// Arbiter is a lane's part as the arbiter of its shards' sets.
+type Arbiter struct {
+	dockets map[topology.ShardID]*docket
+	record  arbiterRecord
+}
+
+// Tick keeps the arbiter's record on the disk.
+func (a *Arbiter) Tick(h *Host) { a.record.open(h) }
+
+func (a *Arbiter) docketOf(h *Host, shard topology.ShardID) *docket {
 	if a.dockets == nil {
 		a.dockets = map[topology.ShardID]*docket{}
 	}
-	if a.dockets[log.Shard] == nil {
-		a.dockets[log.Shard] = new(docket)
+	if a.dockets[shard] == nil {
+		granted := readGranted(h, shard)
+		a.dockets[shard] = &docket{lastGranted: granted, recorded: granted, recording: granted}
 	}
-	announceRuling(h, log, from, p.set, a.dockets[log.Shard].rule(p))
+	return a.dockets[shard]
+}
+
+// hear rules on a petition, if its set names this process or one that it may speak for.
+func (a *Arbiter) hear(h *Host, log peers.Address, from topology.NodeID, p petition) {
+	index := slices.IndexFunc(p.set.Arbiters, func(named recovery.Arbiter) bool { return named.Machine == h.Peers.Self() })
+	if index < 0 {
+		return
+	}
+	d := a.docketOf(h, log.Shard)
+	if boot := p.set.Arbiters[index].Boot; boot != h.Peers.Boot() {
+		if a.record.speaksFor(h, boot) {
+			announceRuling(h, log, from, p.set, d.ruleOnClosed(p))
+		}
+		return
+	}
+	given := d.rule(p)
+	if since := d.lastGranted; d.recording != since {
+		d.recording = since
+		writeGranted(h, log.Shard, since, func() { d.recorded = since })
+	}
+	if d.recorded.Before(given.since) {
+		given.granted = nil // the member asks again
+	}
+	announceRuling(h, log, from, p.set, given)
 }
 
 // announceRuling also tells the members that did not ask, so that the leader learns when its set has lost one.

@@ -128,6 +128,8 @@ type Host struct {
 	ArchiveBytes    int64
 	DownloadsAtOnce int
 
+	Arbiter Arbiter
+
 	// RegionalCommands counts those that the regional logs have applied, as a measure of the load.
 	RegionalCommands int
 	// ReplayDivisor, unless zero, divides what strong logs that are far behind may apply in one turn.
@@ -140,7 +142,6 @@ type Host struct {
 
 	replayingGroups int // strong logs that are far behind
 	founded         FoundedShards
-	arbiter         arbiter
 }
 
 // Config describes one group.

@@ -237,7 +237,7 @@ func (s *inSync) petition(g *Group, p petition) {
 // onPetition lets a member excuse itself. It can while it has the ID that the set lists, since it gives that up before it goes on alone.
 // In a move its machine may be an arbiter instead.
 func (s *inSync) onPetition(g *Group, from topology.NodeID, p petition) {
-	g.arbiter.hear(g.Host, g.config.Address, from, p)
+	g.Arbiter.hear(g.Host, g.config.Address, from, p)
 	set, own := loggedInSync(g), g.member.id
 	if !p.claims && p.set.Since == set.Since && slices.Contains(p.members, own) {
 		s.renounce(g, set)

@@ -102,7 +102,7 @@ func (s *Leftover) Receive(from topology.NodeID, body []byte) error {
 	case kind == censusMessage:
 		s.host.answerCensus(s.address, from, s.copy)
 	case kind == petitionMessage:
-		return handle(r, from, decodePetition, func(from topology.NodeID, p petition) { s.host.arbiter.hear(s.host, s.address, from, p) })
+		return handle(r, from, decodePetition, func(from topology.NodeID, p petition) { s.host.Arbiter.hear(s.host, s.address, from, p) })
 	case kind == answerMessage:
 		return handle(r, from, recovery.DecodeAnswer, s.onAnswer)
 	case kind == leftoverFetchMessage && s.stored != nil:
@@ -140,7 +140,7 @@ func (h *Host) ReceiveAsOutsider(from topology.NodeID, address peers.Address, bo
 		h.answerCensus(address, from, recovery.Copy{InUse: closing, Last: raftlog.Genesis})
 	case petitionMessage:
 		if p := decodePetition(r); r.Err() == nil {
-			h.arbiter.hear(h, address, from, p)
+			h.Arbiter.hear(h, address, from, p)
 		}
 	case answerMessage:
 		if a := recovery.DecodeAnswer(r); r.Err() == nil {

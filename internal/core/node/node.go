@@ -388,6 +388,7 @@ func (n *Node) tick() {
 	}
 	n.tickLeftovers()
 	n.FoundedShards().Tick(n.Cluster, n.shards)
+	n.Arbiter.Tick(n.Host.Host)
 	n.tickLanes()
 	if n.Replaying() {
 		n.ReplayDivisor = n.Pace.ReplayDivisor(n.Clock.Elapsed())

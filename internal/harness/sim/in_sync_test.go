@@ -9,6 +9,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
@@ -30,8 +31,12 @@ type inSync struct {
 
 // stageInSync plays a script once with the leader as the first machine, once as the second, and once as the last.
 func stageInSync(t *testing.T, shards int, script func(inSync)) {
+	stageInSyncWith(t, withInSyncSets(5, shards), script)
+}
+
+func stageInSyncWith(t *testing.T, shape func(*Shape), script func(inSync)) {
 	for place := range 3 {
-		stageWith(t, 1, withInSyncSets(5, shards), func(s scene) {
+		stageWith(t, 1, shape, func(s scene) {
 			s.Sleep(4 * time.Second)
 			roster := s.shuffled(s.roster(loneShard, us))
 			_, leader := s.leaders(roster[0], loneShard)
@@ -225,6 +230,51 @@ func TestTwoMachinesThatReturnInACutDoNotGoOnWithoutTheLast(t *testing.T) {
 		heal()
 		i.startAll()
 		i.comesToGet(func() *visitor { return buyer }, "GET "+i.key, "sold")
+	})
+}
+
+// loseRegionAndItsLinks has the region lose power, and then be cut off. All but one machine return.
+func (i inSync) loseRegionAndItsLinks(staysOff *world.Machine) (heal func()) {
+	for _, machine := range i.in(us) {
+		machine.Crash()
+	}
+	heal = i.isolate(i.in(us)...)
+	restart(slices.DeleteFunc(i.in(us), func(m *world.Machine) bool { return m == staysOff })...)
+	i.Sleep(2 * time.Second)
+	return heal
+}
+
+func TestAWordForTheArbitersDisksLetsTwoMembersGoOnInACut(t *testing.T) {
+	stageInSync(t, 1, func(i inSync) {
+		defer i.loseRegionAndItsLinks(i.first)()
+		i.expectStatus(us, "offers trust-disks", func(r status.Replica) bool { return r.Regional.Trustable })
+		i.trust(us)
+		i.Sleep(2 * time.Second)
+		i.visitAt(i.last).gets(causal, "SET "+i.key+" again", "OK")
+	})
+}
+
+func TestArbitersWithLocalDisksNeedNoSuchWord(t *testing.T) {
+	stageInSyncWith(t, func(shape *Shape) {
+		withInSyncSets(5, 1)(shape)
+		shape.LocalDisks = 1
+	}, func(i inSync) {
+		defer i.loseRegionAndItsLinks(i.first)()
+		i.visitAt(i.last).gets(causal, "SET "+i.key+" again", "OK")
+	})
+}
+
+func TestNoWordMakesAnArbiterForgetAGrant(t *testing.T) {
+	stageInSync(t, 1, func(i inSync) {
+		i.kill(i.pair()...)
+		i.goesAlone()
+		buyer := i.visitAt(i.last)
+		buyer.gets(strong, "SET "+i.key+" sold", "OK")
+		heal := i.loseRegionAndItsLinks(i.last)
+		i.trust(us)
+		i.Sleep(3 * time.Second)
+		i.visitAt(i.first).gets(causal, "SET "+i.key+" forked", "NOQUORUM")
+		heal()
 	})
 }
 

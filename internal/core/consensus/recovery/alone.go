@@ -88,7 +88,7 @@ func (p Poll) possibleLoneVoters(participants []*Member) (machines []topology.No
 	}
 	latest := best(sound)
 	for _, id := range p.Excusals.Unexcused(latest.History.InSync) {
-		if !includes(sound, MachineOf(id)) {
+		if !includes(sound, MachineOf(id)) && !p.allExcused {
 			machines = append(machines, MachineOf(id))
 		}
 	}

@@ -57,6 +57,8 @@ type Poll struct {
 	Excusals Excusals
 	// allTold supposes that every machine which answers has been told of every strike.
 	allTold bool
+	// allExcused supposes that an arbiter has excused every member of the in-sync set, as one does whose disk is trusted.
+	allExcused bool
 }
 
 // anchored reports whether the group cannot have moved on without these members, if they are in every quorum.
@@ -126,6 +128,7 @@ func Explain(poll Poll) Decision {
 	decision := Decide(poll)
 	if decision.Action == AwaitMachines || decision.Action == AwaitRegions {
 		trusting := poll.with(func(m *Member) { m.Trusted = m.Present && m.Disk != Behind })
+		trusting.allExcused = true
 		striking := poll.withoutOutdatedStrikes().with(func(m *Member) { m.Struck = !m.Present })
 		striking.allTold = true
 		// While some disk is known to have gone back, a word for all of them would be false.
