@@ -88,15 +88,17 @@ func TestHealthyShardsOweEverythingBesideOneThatHasStopped(t *testing.T) {
 	// A write that was proposed before its region could tell that nothing gets out ends in UNKNOWN, for the same reason.
 	known.Bug(t, "A1a", "NOQUORUM no other region has yet received the writes", "take effect (no other region has yet received the writes",
 		"BEHIND this region does not yet have")
-	stageWith(t, 1, sized(6, 12), func(s scene) {
-		s.Sleep(4 * time.Second)
-		oracle := s.newOracle()
-		oracle.owesWhatIsHeldBack = true
-		dead, _ := s.stopShard(5)
-		oracle.observe()
-		oracle.freeze(0)
-		s.switchOnLater(dead...)
-	})
+	stageWith(t, 1, sized(6, 12), oweEverythingBesideTwoDeaths)
+}
+
+func oweEverythingBesideTwoDeaths(s scene) {
+	s.Sleep(4 * time.Second)
+	oracle := s.newOracle()
+	oracle.owesWhatIsHeldBack = true
+	dead, _ := s.stopShard(5)
+	oracle.observe()
+	oracle.freeze(0)
+	s.switchOnLater(dead...)
 }
 
 // eu is to pass the stopped shard while ap is away, and then loses the rest of us. Its writes depend on what lies beyond.

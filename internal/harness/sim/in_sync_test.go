@@ -18,7 +18,7 @@ const leftOutOfSet, changesOfSet = "members left out of an in-sync set", "change
 func withInSyncSets(nodes, shards int) func(*Shape) {
 	return func(shape *Shape) {
 		sized(nodes, shards)(shape)
-		shape.Limits.InSyncSets = true
+		shape.InSyncSets = true
 	}
 }
 
@@ -140,6 +140,10 @@ func TestTheLastMachineGoesOnWithEveryWriteHoweverSoonTheSecondDies(t *testing.T
 			})
 		})
 	}
+}
+
+func TestHealthyShardsOweEverythingBesideOneWithAnInSyncSet(t *testing.T) {
+	stageWith(t, 1, withInSyncSets(6, 12), oweEverythingBesideTwoDeaths)
 }
 
 func TestShardsThatLoseTwoMachinesInTwoRegionsHoldUpNoOther(t *testing.T) {
@@ -275,6 +279,44 @@ func TestNoWordMakesAnArbiterForgetAGrant(t *testing.T) {
 		i.Sleep(3 * time.Second)
 		i.visitAt(i.first).gets(causal, "SET "+i.key+" forked", "NOQUORUM")
 		heal()
+	})
+}
+
+func TestARestoredArbiterExcusesNobody(t *testing.T) {
+	stageInSync(t, 1, func(i inSync) {
+		snapshot := i.arbiters[0].Backup()
+		i.kill(i.pair()...)
+		i.goesAlone()
+		i.kill(i.last)
+		heal := i.isolate(i.in(us)...)
+		i.arbiters[0].ReplaceDisk(snapshot)
+		restart(i.first, i.second, i.arbiters[0])
+		i.Sleep(5 * time.Second)
+		i.visitAt(i.first).gets(causal, "SET "+i.key+" forked", "NOQUORUM")
+		heal()
+	})
+}
+
+// The two that return have committed writes that it never had, and that nobody was shown.
+func TestNothingThatWasShownIsLostWithTheDiskOfTheLastOfASet(t *testing.T) {
+	stageInSync(t, 1, func(i inSync) {
+		stop := i.keepCounting()
+		i.Sleep(200 * time.Millisecond)
+		heal := i.isolate(i.pair()...)
+		i.goesAlone()
+		least, _ := stop()
+		reader, read := i.visitAt(i.last), "GET "+i.keyIn(loneShard, "n")
+		i.Sleep(time.Second)
+		shown, _ := strconv.Atoi(reader.ask(causal, read))
+		i.expect(shown >= least, "it shows %d of %d writes", shown, least)
+		i.last.ReplaceDisk(world.EmptyImage())
+		i.last.Start()
+		heal()
+		i.givesUpAnyDisk = true // the register says that the lost disk was a quorum
+		i.awaitHealthy("stuck: a node does not become ready")
+		later, _ := strconv.Atoi(reader.ask(causal, read))
+		i.expect(later >= shown, "the count went back from %d to %d", shown, later)
+		i.settlesOn(read, fmt.Sprint(later))
 	})
 }
 

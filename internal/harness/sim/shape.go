@@ -25,8 +25,8 @@ type Shape struct {
 	Version version.Number
 	// Each node draws its number of lanes from these at every start.
 	LeastLanes, MostLanes int
-	// SpreadLeaders overrides that of Limits, which scripts often replace as a whole.
-	SpreadLeaders bool
+	// SpreadLeaders and InSyncSets override those of Limits, which scripts often replace as a whole.
+	SpreadLeaders, InSyncSets bool
 	// LocalDisks is as in world.Config.
 	LocalDisks float64
 
@@ -86,9 +86,9 @@ func drawShape(random *rand.Rand, options Options) Shape {
 		s.FaultTime += 3 * time.Second
 		s.Version = version.Oldest
 	}
+	s.InSyncSets = s.Limits.InSyncSets || options.InSyncSets
 	if options.InSyncSets {
 		s.NodesPerRegion, s.FaultTime = pick(random, 5, 5, 5, 6), s.FaultTime+3*time.Second
-		s.Limits.InSyncSets = true
 	}
 	if options.NodesPerRegion > 0 {
 		s.NodesPerRegion = options.NodesPerRegion
