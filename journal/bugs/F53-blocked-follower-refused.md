@@ -1,6 +1,6 @@
-# F53: A blocked follower is refused a cursor that is still good
+# F53: A blocked follower was refused a cursor that was still good
 
-This bug is open. Seed 9200015 of the simulator found it, as "XFOLLOW refused a cursor that no loss has touched".
+Seed 9200015 of the simulator found it, as "XFOLLOW refused a cursor that no loss has touched".
 Seeds have shifted since, so `TestAFollowerThatWaitsAtTheStartCannotLoseItsPlace` shows it.
 
 ## Cause
@@ -12,7 +12,7 @@ In the seed, a follower sent `0` and waited. Its cursor was moved to one that re
 That region's purge then ended the epoch short of that reach. The next attempt rightly refused the moved cursor, and the
 refusal went to a client that had sent `0`. The oracle is right to forbid that, since nothing can lie behind `0`.
 
-## A likely fix
+## Fix
 
-Keep the cursor that the client sent. If a later attempt gets `LOSTPLACE`, read once more from that one, and give that answer.
-This has not been tried.
+The node keeps the cursor that the client sent. If a later attempt gets `LOSTPLACE`, it reads once more from that one, and goes on from that answer.
+Every reply in between was empty, so nothing can be given twice. The reply that was kept for the end of the wait is dropped too, since it has the lost cursor.

@@ -155,7 +155,9 @@ func (s *sleeper) timeIsUp() bool { return s.node.Clock.Elapsed() >= s.until }
 type blockedRead struct {
 	sleeper
 	request command.Request // with the latest cursor
-	done    func(command.Response)
+	// sentCursor is the only one that the client has seen.
+	sentCursor []byte
+	done       func(command.Response)
 	// drained is the latest response, which had nothing new.
 	drained command.Response
 	// remote names its watch, if another node keeps that.
@@ -165,7 +167,7 @@ type blockedRead struct {
 }
 
 func (n *Node) serveBlocking(request *command.Request, done func(command.Response)) {
-	b := &blockedRead{request: *request, done: done}
+	b := &blockedRead{request: *request, sentCursor: request.Arguments[0], done: done}
 	if !b.admit(n, request, b.review) {
 		done(command.Response{Error: errTooManyBlocked})
 		return
@@ -186,6 +188,8 @@ func (b *blockedRead) nextAttempt() *command.Request {
 
 func (b *blockedRead) answered(response command.Response) {
 	switch {
+	case response.Error != nil && response.Error.Class == command.LostPlace && b.drained.Drained:
+		b.startOver()
 	case !response.HasPast() && b.drained.Drained:
 		b.finish(b.drained) // it is still a right answer, and the client's next call meets the trouble
 	case !response.Drained:
@@ -204,6 +208,13 @@ func (b *blockedRead) answered(response command.Response) {
 			b.wake()
 		}
 	}
+}
+
+// startOver drops a cursor that was moved on during the wait. Nothing has been given since the client's own, which may still be good.
+func (b *blockedRead) startOver() {
+	b.request.Arguments[0] = b.sentCursor
+	b.drained = command.Response{}
+	b.readAgain()
 }
 
 func (b *blockedRead) review() {
