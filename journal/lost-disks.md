@@ -192,8 +192,17 @@ An order lapses with a reboot, so a power cut just as the founding is written ma
 `sim/lost_disks_test.go`, `recovery/lost_test.go`, `recovery/check_test.go`, `regional/outlook_test.go`, and `wrong-disks` in both `verify` and the standing check. In every other run a simulated operator
 gives the order when status asks, but only if one of the named disks was in fact replaced, so a needless wait fails as a stuck cluster.
 
-## A race that is left
+## Asking only once the marks are durable
 
 `TestARegionOnSnapshotsWaitsUntilItsOwnDisksReturnOneAtATime` failed in 2 of 20 runs on a crowded machine. With two real disks back, `status` still named all three machines, and offered
-`trust-disks`. Nothing was lost. The likely cause is that `status` shows a wait before every shard has written its marks, and the test swaps a disk within a tenth of a second. A shard that
-then makes its first marks names the real disk too. That is not proved, and no test shows it every time. The remedy to try is to show a wait only once its marks are durable.
+`trust-disks`. Nothing was lost. `status` showed a wait as soon as one member of one shard had decided on it, and the test swapped a disk within a tenth of a second. A shard that
+then made its first marks named the real disk too. `TestDisksThatReturnAsSoonAsStatusAsksNeedNoOrder` acts in the very millisecond, and without the fix it failed so in at least 11 of 30 seeds. With it none fails.
+A first script, with two shards, cut the power of all three machines at each swap, and did not show it.
+
+| option | verdict |
+| --- | --- |
+| Each member reports its wait only once its own mark is durable | The shards that have yet to decide are the trouble, and they are on other machines too |
+| Report a wait only after a second | A loaded machine takes longer |
+| **Each member says whether it may yet mark, and `status` gives no remedy while one on a named machine does (built)** | The wait itself still shows at once, and `strike` works as before. A log that waits for absent machines does not count, so it cannot hide the remedy |
+
+The shards' own rules are unchanged. An operator who swaps a disk without asking `status` can still get a real disk named, which costs an order and loses nothing.

@@ -28,6 +28,8 @@ type damage struct {
 	lostLog lostLog
 	// lostState means that the log continues a state which is not here. Nothing of the log can be applied.
 	lostState bool
+	// unsaved counts the changes of lostLog that are not yet durable.
+	unsaved int
 }
 
 type lostLog byte
@@ -79,7 +81,8 @@ func (g *Group) noteLostLog(now lostLog) {
 	} else {
 		batch.Put(g.prefix(), []byte{byte(now)})
 	}
-	g.Log.Write(batch, nil)
+	g.damage.unsaved++
+	g.Log.Write(batch, func() { g.damage.unsaved-- })
 }
 
 // savedAt returns where a generation stands, if it has a mark. One that is unreadable is left for restore to report.

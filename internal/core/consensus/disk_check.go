@@ -228,20 +228,41 @@ func (c *diskCheck) keepName(poll recovery.Poll) {
 	if g.ownDisk() != recovery.Unproven || g.damage.lostLog == logNamed {
 		return
 	}
-	var named []uint64
-	if first := slices.IndexFunc(poll.Members, func(m *recovery.Member) bool { return m.Present && m.Check.Named }); first >= 0 {
-		named = poll.Members[first].Check.NamedWith
-	} else if decision := recovery.Decide(poll); decision.LostDisks {
-		for _, m := range poll.Members {
-			if slices.Contains(decision.Absent, m.Machine) {
-				named = append(named, m.ID)
-			}
-		}
-	}
-	if slices.Contains(named, g.member.id) {
+	if named, _ := namedTogether(poll); slices.Contains(named, g.member.id) {
 		c.namedWith = named
 		g.noteLostLog(logNamed)
 	}
+}
+
+// namedTogether returns the IDs of the members for whose earlier disks the log began to wait, if it has.
+func namedTogether(poll recovery.Poll) (ids []uint64, waits bool) {
+	if first := slices.IndexFunc(poll.Members, func(m *recovery.Member) bool { return m.Present && m.Check.Named }); first >= 0 {
+		return poll.Members[first].Check.NamedWith, true
+	}
+	decision := recovery.Decide(poll)
+	for _, m := range poll.Members {
+		if decision.LostDisks && slices.Contains(decision.Absent, m.Machine) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids, decision.LostDisks
+}
+
+// mayYetKeepName reports whether keepName has unfinished work, or may get some with no machine's coming or going. If an operator
+// put one disk back before that was done, the log would name it with the snapshots.
+func (c *diskCheck) mayYetKeepName(poll recovery.Poll, decision recovery.Decision) bool {
+	g := c.group
+	if !c.needed() || g.ownDisk() != recovery.Unproven {
+		return false
+	}
+	if g.damage.lostLog == logNamed {
+		return g.damage.unsaved > 0
+	}
+	if named, waits := namedTogether(poll); waits {
+		return slices.Contains(named, g.member.id)
+	}
+	needsOperator := decision.Action == recovery.AwaitMachines || decision.Action == recovery.AwaitEmptying
+	return !needsOperator || slices.ContainsFunc(g.config.Roster, g.unheard)
 }
 
 // result is Check in the member's answer.

@@ -566,7 +566,9 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 	if !g.adrift() {
 		return report
 	}
-	decision := recovery.Explain(g.poll())
+	poll := g.poll()
+	decision := recovery.Explain(poll)
+	report.CheckingDisk = g.diskCheck.mayYetKeepName(poll, decision)
 	if decision.MayLose() && g.censusComplete() {
 		decision = g.amongOutsiders(decision)
 	} else if decision.MayLose() && len(g.config.Outsiders) > 0 {

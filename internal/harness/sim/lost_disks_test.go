@@ -10,6 +10,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 )
@@ -398,6 +399,25 @@ func TestDisksOfSeveralShardsThatReturnOneAtATimeNeedNoOrder(t *testing.T) {
 		for _, machine := range s.in(us)[:2] {
 			s.Sleep(5 * time.Second)
 			s.firstShardWaits()
+			s.swapDisks([]*world.Machine{machine}, own)
+		}
+		s.firstShardRecovers()
+	})
+}
+
+// The operator acts in the very millisecond in which status first advises it.
+func TestDisksThatReturnAsSoonAsStatusAsksNeedNoOrder(t *testing.T) {
+	stageWith(t, 3, sized(3, 4), func(s scene) {
+		snapshots, own := s.snapshotsThatOneShardShows()
+		s.swapDisks(s.in(us), snapshots)
+		checksDisk := func(machine *world.Machine) bool {
+			return slices.ContainsFunc(machine.Status().Replicas, func(replica status.Replica) bool { return replica.Regional.CheckingDisk })
+		}
+		for _, machine := range s.in(us)[:2] {
+			s.atOnceWhen("status advises putting disks back", func() bool {
+				awaited := s.awaitedDisks()
+				return len(awaited) > 0 && !slices.ContainsFunc(awaited, checksDisk)
+			})
 			s.swapDisks([]*world.Machine{machine}, own)
 		}
 		s.firstShardRecovers()

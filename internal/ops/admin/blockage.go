@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/quayside/tidemark/internal/model/status"
 )
 
 // Blockage is a set of groups of one kind that wait for the same thing.
@@ -22,6 +24,8 @@ type Blockage struct {
 	MayBeRunning bool `json:"may_be_running,omitempty"`
 	// Released lists those of Shards for which the other regions no longer wait.
 	Released []int `json:"released,omitempty"`
+	// Checking lists the machines in the region that have lost disks and have yet to note that, if the groups wait for such disks.
+	Checking []string `json:"checking,omitempty"`
 	// These are as in status.Group.
 	TooFew    bool     `json:"too_few,omitempty"`
 	AllStruck bool     `json:"all_struck,omitempty"`
@@ -156,9 +160,29 @@ func (b Blockage) writes() string {
 	return "causal and eventual writes made in " + b.Region + " that no other region has yet"
 }
 
+// findDiskChecks holds back the advice to change disks until every log on the named machines has durably noted which are in doubt.
+func (o *Overview) findDiskChecks() {
+	named := o.LostDisks()
+	isChecking := func(replica status.Replica) bool { return replica.Regional.CheckingDisk }
+	for _, answer := range o.Nodes {
+		if !answer.takesPart() || !slices.Contains(named, answer.Name) || !slices.ContainsFunc(answer.Report.Replicas, isChecking) {
+			continue
+		}
+		for index := range o.Blocked {
+			if blockage := &o.Blocked[index]; blockage.LostDisks && blockage.Region == answer.Region {
+				blockage.Checking = append(blockage.Checking, answer.Name)
+			}
+		}
+	}
+}
+
 func (b Blockage) lostDisksProblem() Problem {
 	what := fmt.Sprintf("BLOCKED, waiting for the earlier disks of %s: %s. The present disks are empty or may have gone back in time, "+
 		"and the earlier ones may hold the only copies of %s.", strings.Join(b.WaitingFor, ", "), b.subject(), b.writes())
+	if len(b.Checking) > 0 {
+		return Problem{what, fmt.Sprintf("Change no disk yet: not every log on %s has finished checking its own. That takes a moment, "+
+			"so run this again. If it lasts, first mend any cut or hung disk.", strings.Join(b.Checking, ", "))}
+	}
 	remedies := []string{"If those disks still exist, stop these nodes, put the disks back, and start the nodes."}
 	if len(b.Trustable) > 0 {
 		remedies = append(remedies, b.trustRemedy())

@@ -187,6 +187,7 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 		}
 	}
 	o.findReleases()
+	o.findDiskChecks()
 	for _, blockage := range o.Blocked {
 		o.Problems = append(o.Problems, blockage.problem())
 	}

@@ -195,3 +195,20 @@ func TestEmptyingTheHolderOfARefusedMapIsAdvisedOnlyIfEveryRegionHasGoneBack(t *
 		}
 	}
 }
+
+func TestNoDiskIsAskedForUntilEveryLogOnItHasNotedTheWait(t *testing.T) {
+	for _, checking := range []bool{true, false} {
+		answers := healthy()
+		for _, answer := range answers[:2] {
+			answer.Report.Replicas[0].Regional = status.Group{Role: "joining", WaitingFor: []string{"us-1", "us-2"}, LostDisks: true}
+		}
+		answers[1].Report.Replicas[1].Regional = status.Group{Role: "joining", CheckingDisk: checking}
+		answers[2].Report.Replicas[1].Regional = status.Group{Role: "joining", CheckingDisk: true} // whose disk is not named
+		var text strings.Builder
+		Summarize(answers).Print(&text)
+		holdsBack := strings.Contains(text.String(), "Change no disk yet: not every log on us-2 has")
+		if advises := strings.Contains(text.String(), "put the disks back"); holdsBack != checking || advises == checking {
+			t.Errorf("with a check under way %v, status says:\n%s", checking, &text)
+		}
+	}
+}
