@@ -84,11 +84,11 @@ The question is the usual one for a node's identity, with a greeting that offers
 refuses, so no protocol had to change. The answer has the peer's gate, which tells a cluster at version 3 from a node whose own map is only old.
 A node that does not answer is not noticed. If it returns on 288c6e3 the handshake refuses it, and if on 18d0064d it is raised to version 4, which it can run.
 
-### What stays of F5m
+### The changeover
 
-It was expected to end with version 3, and for a serving cluster it has. But a cluster that is killed at version 3 with a backlog must still open, and then merges that
+F5m was expected to end with version 3, and for a serving cluster it did. But a cluster that is killed at version 3 with a backlog must still open, and then merged that
 backlog by version 4's rule. To refuse such folders would lose far more than it saves. To merge each write by its own version would need a new field in
-version 4's streams or headers, which are released. Unlike the rolling upgrade, though, the stop can be made safe: with the clients stopped, nothing is in flight.
+version 4's streams or headers, which are released.
 
 A second look found no fix that keeps both a released format and the promise that stored data opens:
 
@@ -99,6 +99,25 @@ A second look found no fix that keeps both a released format and the promise tha
 | Keep the logs at version 3, serving nothing, until the streams have drained | It waits for every region. Nor is it enough: until the key has been reclaimed, a copy or a strong request merges its tombstone again |
 | Have the leader turn an old tombstone into a removal as it arrives | It misses writes that have arrived and are hidden, and a field that was written and then deleted |
 | Go straight to version 5, whose logs could note that they have no write of version 4 | It would skip the gate and the check of counts, and one old disk could raise a whole cluster that still runs 18d0064d |
+
+A third look found the wrong guess: that a released format has no room. Release 18d0064d passes over whatever follows a preamble or a checkpoint's header. And this release
+runs on a map at version 3 only after the whole cluster has stopped, so its leaders know when every write of that version is in the past. A leader then ends its preambles with a time, the **changeover**, until the log has one.
+A write from before then cancels a deadline only if a merge finds it live (`table/changeover.go`). No log of any other cluster has the footer, so released logs replay as they did.
+Checkpoints keep it, and a copy takes its source's, since a key may still await its keeper when a region is refilled.
+
+| option | what was wrong with it, or right |
+| --- | --- |
+| Tell version 3's deadlines by their lack of a binding, with no new state | A later write binds the key. It would also change what released logs do, beside 18d0064d |
+| Spare only tombstones that name no removal | A repeated `HDEL` gives an old tombstone such a name |
+| Spare every tombstone until `tidemark upgrade` | It needs no clock, but keeps half of [F5](bugs/F5-lives-of-a-key.md) for as long as the operator waits |
+| The leader's clock at its first entry | Built first. It failed 4 runs of 9 on real processes: a node that has just started does not know the time, and one strong log took a time in 1970 |
+| **Spare every tombstone until a leader is sure of the time, and then go by that (built)** | Ten seconds are added, for a region that was cut off with fast clocks |
+
+Each log has its own changeover, so two can differ over a write that was made between their starts. That matters only if the write came after a deadline that it did not know of,
+and was removed before the later log met both. That log then follows version 3's rule, and lets the key expire. It is F5, which such a cluster had until then, and it cannot befall a write from after `tidemark upgrade`.
+The converse stays too: a write of version 3 that is found live cancels for good, though a region that had also merged its removal at version 3 had hidden the key. The key's return is then the right answer.
+A region whose clocks ran ahead in a cut, by more than the outage and those ten seconds, could still have a tombstone beyond the changeover. So could any, if most wall clocks
+go back that far while every machine reboots, which the upgrade's steps forbid. Neither has been tried.
 
 ### The previous release in tests
 

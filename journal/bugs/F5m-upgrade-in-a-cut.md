@@ -1,4 +1,4 @@
-# F5m: An upgrade in a cut brought expired hashes back (open for a cluster that stopped with a backlog)
+# F5m: An upgrade in a cut brought expired hashes back
 
 **Found by** an independent test of the operator's tools. The fix of [F5](F5-lives-of-a-key.md) caused it.
 
@@ -9,12 +9,14 @@ the third region had those writes. About 20 of the hashes came back, for good.
 
 **Fix.** `upgrade` makes no version active while a region is behind.
 
-**What stays.** Some writes are always in flight. An independent test of the fix showed it with no fault, and lifetimes of 5 ms. To go by the version of each write would need that in its cells, and version 3's
+**What that left.** Some writes are always in flight. An independent test of the fix showed it with no fault, and lifetimes of 5 ms. To go by the version of each write would need that in its cells, and version 3's
 `HDEL` leaves just the tombstone that a write and its removal do.
 
-Since this release runs no version below 4, it makes that step only after a stop of the whole cluster. With the clients stopped first, nothing is in flight.
-The fault is left for [a cluster at version 3 that was killed with a backlog](../versions.md#what-stays-of-f5m).
+Since this release runs no version below 4, it makes that step only after a stop of the whole cluster, perhaps with a backlog.
 
-**Cost.** An upgrade waits for a cut to heal.
+**Second fix.** Each log of such a cluster keeps [a changeover](../versions.md#the-changeover). A write from before that time cancels a deadline only if a merge finds it live.
 
-**Tests.** `TestNoVersionBecomesActiveBesideABacklog`. `TestAKeyThatExpiredAtTheThirdVersionIsGoneToTheFourth` is expected to fail.
+**Cost.** An upgrade waits for a cut to heal. A cluster that came this way has 16 more bytes in each checkpoint's header.
+
+**Tests.** `TestNoVersionBecomesActiveBesideABacklog`, `TestAKeyThatExpiredAtTheThirdVersionIsGoneToTheFourth`, and on real processes of both releases
+`TestAHashThatExpiredAtVersion3StaysGoneThoughAnHDELWasOnItsWay`.

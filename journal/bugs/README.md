@@ -17,7 +17,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [L35: A copy from an outdated region brings back a spent tally](L35-spent-tally-in-a-copy.md)
 - [F0: A span repeated a write whose tombstone had been collected](F0-span-repeats-a-deleted-write.md)
 - [F22: A replica that was behind looked ahead without a budget](F22-look-ahead-without-a-budget.md)
-- [F53: A blocked follower is refused a cursor that is still good](F53-blocked-follower-refused.md)
+- [F53: A blocked follower was refused a cursor that was still good](F53-blocked-follower-refused.md)
 - [T: The simulator panicked when one fault crashed a machine that another waited for](T-simulator-waited-for-a-crashed-disk.md)
 - [F11: The change feed never gave a busy key to a slow reader](F11-feed-never-gave-a-busy-key.md)
 - [F28: One broken link stranded writes for their whole timeout](F28-lost-proposal.md)
@@ -134,7 +134,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F1p: A region that woke from a pause destroyed keys that another had extended](F1p-own-stall.md)
 - [F5j: A strong read's mark let an expired field return](F5j-strong-mark-was-bare.md)
 - [F5k: The feed's listing left out a key that had leftovers](F5k-listing-left-out-a-key.md)
-- [F5m: An upgrade in a cut brought expired hashes back (open for a cluster that stopped with a backlog)](F5m-upgrade-in-a-cut.md)
+- [F5m: An upgrade in a cut brought expired hashes back](F5m-upgrade-in-a-cut.md)
 - [F5q: A key that shows no lifetime loses a field](F5q-endless-key-loses-a-field.md)
 - [F5r: Filling a deleted key brought back a field that had expired elsewhere](F5r-refill-revived-expired-field.md)
 - [F5s: Of two concurrent deadlines, the wrong one decided what outlasted a refill](F5s-rival-deadlines.md)

@@ -35,8 +35,6 @@ var transactionMutants = []mutant{
 		"core/agreed/transaction.go", "command.Lifetime{}, t.end,", "command.Lifetime{}, m.clock,"},
 	{"transaction-own-deadline", "TestATransactionOutlastsTheDeadlineThatItSets", "",
 		"core/agreed/transaction.go", "deadline <= t.end", "false"},
-	{"transaction-extension", "TestATransactionLosesNoExtensionThatIsOnItsWay", "",
-		"core/agreed/transaction.go", "t.opening(steps[0]), heard)", "t.opening(steps[0]), hlc.Never)"},
 	{"transaction-work", "TestATransactionPastALimitDoesNothing", "",
 		"core/evaluate/transaction.go", "case work > mostTransactionWork", "case work < 0"},
 	{"transaction-own-fields", "TestStepsAreCountedByWhatTheyGoThroughThoughTheirRepliesAreShort", "",

@@ -75,7 +75,7 @@ type transaction struct {
 
 // transact returns nil if the transaction has done nothing and must be sent again. The outcome then says why.
 // The clock must be at a stamp that nothing has used.
-func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, shown shownKeys, heard hlc.Timestamp) []byte {
+func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, shown shownKeys) []byte {
 	steps := c.Steps()
 	t := transaction{machine: m, inHand: inHand, keys: c.KeysOf(steps), token: token}
 	t.end = m.clock + stampsPerCommand*hlc.Timestamp(len(t.keys))
@@ -110,11 +110,12 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 			return nil
 		}
 	}
-	if !m.settleDeadline(inHand.turnTo(c.Key), t.opening(steps[0]), heard) {
+	// Transactions came with leases, under which no strong write waits to hear of an extension.
+	if !m.settleDeadline(inHand.turnTo(c.Key), t.opening(steps[0]), 0) {
 		return nil
 	}
 	for _, key := range t.keys[1:] {
-		if !m.settleDeadline(inHand.turnTo(key), &command.Command{Operation: command.Persist, Key: key}, heard) {
+		if !m.settleDeadline(inHand.turnTo(key), &command.Command{Operation: command.Persist, Key: key}, 0) {
 			return nil
 		}
 	}
@@ -140,8 +141,7 @@ func (t *transaction) members() []ties.Member {
 	return members
 }
 
-// opening returns the write for which the first key is settled if it has expired, before any step. If the first step replaces
-// the key, the others find a new one, and so none has to wait for word of an extension. Otherwise any of them might.
+// opening returns the write for which the first key is settled if it has expired, before any step.
 func (t *transaction) opening(first command.Step) *command.Command {
 	if first.Script != nil || len(first.Commands) == 0 || !first.Commands[0].Operation.Writes() {
 		return &command.Command{Operation: command.Persist, Key: t.keys[0]}
@@ -169,8 +169,8 @@ func (t *transaction) run(c *command.Command) []byte {
 	}
 	m.clock++
 	c.Lifetime = t.lifetime(c.Lifetime)
-	// The opening has had whatever word was needed, so this cannot fail. If it did, to stop the process would stop the shard.
-	if !m.settleDeadline(record, c, hlc.Never) {
+	// No deadline falls within the transaction, so this cannot fail. If it did, to stop the process would stop the shard.
+	if !m.settleDeadline(record, c, 0) {
 		m.outcome = Outcome{}
 		return replyStepWaited
 	}

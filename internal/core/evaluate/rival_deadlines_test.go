@@ -4,9 +4,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/memory"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 const inUS, inEU, inAP cell.Origin = 0, 1, 2
@@ -96,9 +98,12 @@ func TestAKeyThatShowsNoLifetimeLosesNoField(t *testing.T) {
 }
 
 func TestAKeyThatExpiredAtTheThirdVersionIsGoneToTheFourth(t *testing.T) {
-	known.Bug(t, "F5m", "shows the key")
 	p := newKeyPlay(t, keyKinds[0], version.Third)
-	p.copies[inEU] = newKeyPlay(t, p.kind, version.Fourth).copies[inEU]
+	var changeover table.Changeover
+	upgraded := table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, table.Secrets{}, nil))
+	upgraded.FollowRulesOf(new(version.Fourth))
+	upgraded.FollowChangeover(&changeover)
+	p.copies[inEU] = upgraded.Record([]byte("k"))
 	p.do(inUS, "HSET k <#> v flash v")
 	p.tell(inUS, inAP)
 	p.do(inUS, "PEXPIREAT k 3")
@@ -107,6 +112,7 @@ func TestAKeyThatExpiredAtTheThirdVersionIsGoneToTheFourth(t *testing.T) {
 	if p.look(inUS).shown != 0 {
 		t.Fatalf("the key has not expired:\n%s", &p.story)
 	}
+	changeover.Adopt(table.Changeover(p.now))
 	if p.tell(inUS, inEU); p.look(inEU).shown != 0 {
 		t.Errorf("a region that got its writes after the upgrade shows the key:\n%s", &p.story)
 	}

@@ -58,6 +58,8 @@ type preamble struct {
 	trim         hlc.Vector // of each stream, what no region needs any more
 	elapsed      time.Duration
 	reading      hlc.Reading // from version.Fourth on
+	// changeover is only decoded. The leader appends it, as a footer.
+	changeover table.Changeover
 }
 
 func (p preamble) encode(w *wire.Writer) {
@@ -70,8 +72,9 @@ func (p preamble) encode(w *wire.Writer) {
 }
 
 func decodePreamble(encoded []byte) preamble {
+	encoded, changeover := table.CutChangeover(encoded)
 	r := wire.NewReader(encoded)
-	p := preamble{r.Stamp(), r.Stamp(), r.Vector(), r.Vector(), time.Duration(r.Int()), r.LastReading()}
+	p := preamble{r.Stamp(), r.Stamp(), r.Vector(), r.Vector(), time.Duration(r.Int()), r.LastReading(), changeover}
 	r.Must()
 	return p
 }
@@ -79,6 +82,7 @@ func decodePreamble(encoded []byte) preamble {
 // Begin implements consensus.Machine.
 func (m *Machine) Begin(term uint64, encoded []byte) {
 	p := decodePreamble(encoded)
+	m.data.changeover.Adopt(p.changeover)
 	m.data.effort = table.Effort{}
 	if m.reading = p.reading; m.version < version.Fourth {
 		m.reading = hlc.Reading{}

@@ -45,11 +45,12 @@ func DecodeExtent(r *wire.Reader) Extent {
 // ImageOf takes over a frozen checkpoint of the machine. It may be called outside the core.
 func (m *Machine) ImageOf(frozen transfer.Frozen) *Image {
 	h, _ := decodeHeader(frozen.Header) // the caller's own checkpoint wrote it
+	_, changeover := table.CutChangeover(frozen.Header)
 	space, shown := disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}, h.standIn.shownTable(h.tableNumber)
 	stored := table.Stored{Space: space.Sub(tableName(shown)...)}
 	if shown == h.tableNumber && slices.ContainsFunc(h.held, (*heldSpan).folds) {
 		stored = stored.Folded(m.data.cache, func() []*table.Layer { return h.layersIn(space) }, func(cache *table.Cache) *table.Table {
-			opened := (&data{space: space, cache: cache, region: m.region, logVersion: &h.version}).openTable(shown)
+			opened := (&data{space: space, cache: cache, region: m.region, logVersion: &h.version, changeover: changeover}).openTable(shown)
 			opened.Collected = h.collected
 			return opened
 		})

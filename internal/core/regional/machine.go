@@ -103,6 +103,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	m.Close()
 	h := header{version: version.Newest}
 	h.doubt = recovery.Doubt{Needed: 1} // an empty machine cannot know that its region has never written
+	saved, m.data.changeover = table.CutChangeover(saved)
 	r := wire.NewReader(saved)
 	if saved != nil {
 		h.decode(r)
@@ -129,6 +130,7 @@ func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	m.streams.checkpoint(batch, w)
 	repairSaved := m.repair.checkpoint(batch, w)
 	spansSaved := m.spans.checkpoint(batch)
+	m.data.changeover.AppendFooter(w)
 	return func() {
 		spansSaved()
 		repairSaved()
@@ -142,6 +144,7 @@ func (m *Machine) Summarize(w *wire.Writer) {
 	m.data.summarize(w)
 	m.streams.summarize(w)
 	m.repair.summarize(w)
+	m.data.changeover.AppendFooter(w)
 }
 
 // FillsCache implements consensus.Machine.

@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/once"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // copying is a copy of another region's table that is under way.
@@ -120,6 +121,8 @@ func (r *repair) applyBeginCopy(id uint64, saved []byte, rewinds Rewinds) Outcom
 		r.noteLoss()
 	}
 	r.takeSeenFounding(saved)
+	_, changeover := table.CutChangeover(saved)
+	r.data.changeover.Adopt(changeover)
 	r.stage(serving)
 	r.beginRedo()
 	r.copy.foresight.turnTo(revealed(from.streams))

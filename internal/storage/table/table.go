@@ -31,6 +31,8 @@ type Table struct {
 	logVersion *version.Number
 	// rules is the version whose rules a merge follows. If it is nil, that is the newest.
 	rules *version.Number
+	// changeover may be nil too.
+	changeover *Changeover
 
 	folding   folding
 	vacancies vacancies

@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 const (
@@ -135,9 +136,11 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 			}
 		}
 		var cancels bool
+		var changeover table.Changeover
 		if err := s.withReplica(request.Shard, func(held *replica.Replica) {
 			held.CloseTap(found.tap)
 			cancels = held.Regional().Table().Cancels()
+			changeover = held.Regional().Table().Changeover()
 		}); err != nil {
 			return err
 		}
@@ -146,6 +149,7 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 			return fmt.Errorf("%w: %w", ErrSessionLost, err)
 		}
 		found.tap, found.snapshot = nil, newSnapshot(found.image.Stored, later, cancels)
+		found.snapshot.changeover = changeover
 		if found.watch != nil {
 			found.watch.tap.Amend(found.watch.image, found.snapshot.count)
 		}

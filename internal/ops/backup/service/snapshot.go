@@ -17,8 +17,9 @@ const pageBytes = 1 << 20
 type snapshot struct {
 	stored table.Stored
 	later  []placed // in order, one for each place
-	// cancels is as in table.Table, for the later writes.
-	cancels bool
+	// These are as in table.Table, for the later writes.
+	cancels    bool
+	changeover table.Changeover
 }
 
 type placed struct {
@@ -129,7 +130,7 @@ func (s *snapshot) expires(plain placed, at hlc.Timestamp) bool {
 		live = live || found.Cell.Live()
 		// The table has judged what it holds, by the rules of the version at which that came.
 		judged := plain.stored.Deadline().At == at && found.stored.LastWrite() == found.Cell.LastWrite()
-		outlived = found.Cell.LiveAfter(at) || s.cancels && !judged && found.Cell.LastWrite() > at
+		outlived = found.Cell.LiveAfter(at) || s.cancels && !judged && s.changeover.Cancels(found.Cell, at)
 		return !outlived
 	})
 	return live && !outlived
