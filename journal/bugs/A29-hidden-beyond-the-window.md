@@ -12,4 +12,4 @@ What it has committed up to there leaves the window. What is still on its way co
 **Cost.** After a founding, a region takes onto its disk all that another wrote before its account, and no longer only 4 MiB of each stream. It is what the region would have taken once it could show them, and a disk that is short of room refuses it as before.
 A backlog from before an account no longer drains in step across shards. No format has changed.
 
-**Test.** `TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID`, with the mutant `strong-orphan-window`.
+**Test.** `TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID`, and `TestWritesThatAreStillHiddenBeyondTheWindowStopNoCheckoutWithAnID` with the mutant `strong-orphan-window`.

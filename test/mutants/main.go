@@ -54,7 +54,9 @@ func run(names []string) error {
 		if err != nil {
 			return err
 		}
-		fmt.Println("Left out, since their tests are known to miss them:", strings.Join(survivors, ", "))
+		if len(survivors) > 0 {
+			fmt.Println("Left out, since their tests are known to miss them:", strings.Join(survivors, ", "))
+		}
 		computing = slices.DeleteFunc(computing, func(m mutant) bool { return slices.Contains(survivors, m.name) })
 		chosen = share(computing, *shareSize, *shareKey)
 	}

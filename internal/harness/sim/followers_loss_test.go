@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -59,7 +59,6 @@ func TestAFollowerGetsAnEntryWhoseStrongRemovalWasGivenUp(t *testing.T) {
 // The node moves the blocked read's cursor past a removal that is then given up. The follower still holds the cursor 0.
 func TestAFollowerThatWaitsAtTheStartCannotLoseItsPlace(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F53", `has "LOSTPLACE", not "question"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		question := s.visit(us).ask(causal, "XADD chat * text question")
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "XDEL chat "+question, "1") })
@@ -166,10 +165,14 @@ func TestAFollowerGetsAnEntryThatComesBackFromTheStrongLog(t *testing.T) {
 		s.Sleep(time.Second)
 		s.restartOn(us, emptyDisks)
 		s.restartOn(eu, emptyDisks)
+		s.Sleep(5 * time.Second) // or ap would publish the entry while the others wait for their earlier disks
 		healAP()
 		writer = s.visit(us)
 		s.Until(recoveryBound, func() bool { return writer.ask(eventual, "INCR probe") == "1" })
 		s.visitAt(writer.machine).ask(eventual, "XADD chat * text second")
+		writer.machine.Visit(func(n *node.Node) {
+			s.expect(n.Replica(0).Regional().Record([]byte("chat")).LiveElements() == 1, "the first entry is back already, so this shows nothing")
+		})
 		s.Together(2, func(index int) {
 			if index == 0 {
 				f.gets(writer.machine, "first second")

@@ -507,6 +507,10 @@ func TestAFoundingThatFailsGivesNoProofBack(t *testing.T) {
 		for end := s.Now() + 3*time.Second; s.Now() < end; s.Sleep(20 * time.Millisecond) {
 			s.visitAt(other).gets(causal, "GET k", "acknowledged", "NOQUORUM")
 		}
+		// Nothing refutes its memento any more, so it must have given its proof up as it promised.
+		other.Visit(func(n *node.Node) {
+			s.expect(!n.Replica(0).Logs()[0].Proven(), "%s has its proof, and has not caught up", other.Name)
+		})
 		proposer.Start()
 		s.settlesOn("GET k", "acknowledged")
 	})

@@ -675,6 +675,41 @@ func TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID(t *testing.T) {
 	stageHiddenWrites(t, undeclared, strings.Repeat("v", 4<<10), scene.strike)
 }
 
+// By the time of the checkouts above, the stopped shard holds nothing back any more. This one comes while the writes are still hidden.
+func TestWritesThatAreStillHiddenBeyondTheWindowStopNoCheckoutWithAnID(t *testing.T) {
+	const writes = 300
+	stageWith(t, 1, func(shape *Shape) {
+		sized(6, 6)(shape)
+		shape.Limits.ChunkBytes = 4 << 10
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		off, shard := s.roster(0, eu), topology.ShardID(0)
+		for len(butNot(s.roster(shard, eu), off)) < len(off) {
+			shard++
+		}
+		s.cutPower(off...)
+		s.Sleep(4 * time.Second)
+		for index := range writes {
+			key := s.keyIn(int(shard), fmt.Sprint("a", index))
+			s.visitAt(s.roster(shard, eu)[0]).gets(causal, "SET "+key+" "+strings.Repeat("v", 4<<10), "OK")
+		}
+		rebooted := slices.Concat(s.in(us), s.in(ap))
+		s.cutPower(rebooted...)
+		startAll(rebooted)
+		s.Sleep(2 * time.Second)
+		for _, machine := range off {
+			s.strike(machine)
+		}
+		buyer := s.roster(shard, us)[0]
+		s.Until(recoveryBound, func() bool { return s.visitAt(buyer).ask(strong, "ONCE id INCR "+s.keyIn(int(shard), "sold")) == "1" })
+		buyer.Visit(func(n *node.Node) {
+			shown := n.Replica(shard).Regional().Position(eu).RevealedNumber
+			s.expect(shown == 0, "the checkout waited until %d of the hidden writes showed", shown)
+		})
+		s.switchOnLater(off...)
+	})
+}
+
 func stageHiddenWrites(t *testing.T, disks declaration, value string, remedy func(scene, *world.Machine)) {
 	stageWith(t, 1, disks.and(sized(5, 10)), func(s scene) {
 		s.Sleep(4 * time.Second)
