@@ -46,8 +46,12 @@ type Spacing struct {
 // frameBytes is the size at which a frame is sent without waiting for the flush.
 const frameBytes = 1 << 20
 
-// reusedFrameBytes bounds the storage that is kept for each peer's next frame.
-const reusedFrameBytes = 128 << 10
+// reusedFrameBytes bounds the storage that is kept for each peer's next frame. For bulkLasts after a larger
+// frame the bound is reusedBulkBytes, since to grow into fresh memory takes several times as long as to fill it.
+const (
+	reusedFrameBytes, reusedBulkBytes = 128 << 10, 6 << 20
+	bulkLasts                         = time.Second
+)
 
 // Peers is one lane's view of all the other nodes, and its messages to them.
 type Peers struct {
@@ -75,6 +79,7 @@ type conversation struct {
 	dueAt      time.Duration // when it may be sent
 	hurriedAt  time.Duration // the same, once it has something urgent
 	spare      []byte        // the last frame's storage
+	bulkUntil  time.Duration // while that may be large
 
 	orders    []order // of its latest boots
 	overtaken bool    // its latest message came after one that it had sent later
@@ -197,14 +202,23 @@ func (p *Peers) flush(abroadToo bool) {
 func (p *Peers) transmit(to topology.NodeID) {
 	other := &p.conversations[to]
 	frame := slices.Grow(other.outbox.Bytes, timeSize+(len(p.all)+7)/8) // for the time and the links
-	if other.outbox.Bytes = nil; cap(frame) <= reusedFrameBytes {
-		other.spare = frame
-	}
+	other.outbox.Bytes = nil
+	other.keepStorage(frame, p.clock.Elapsed())
 	if p.clock.Since(other.openedAt) > LongestStep {
 		frame = frame[:headerSize] // this process has stood still, and the header would pass the messages off as new
 	}
 	p.scheduleNext(to)
 	p.transmitVia(p.route(to), to, frame)
+}
+
+func (c *conversation) keepStorage(frame []byte, now time.Duration) {
+	if len(frame) > reusedFrameBytes {
+		c.bulkUntil = now + bulkLasts
+	}
+	c.spare = nil
+	if cap(frame) <= reusedFrameBytes || (cap(frame) <= reusedBulkBytes && now < c.bulkUntil) {
+		c.spare = frame
+	}
 }
 
 // scheduleNext says how soon another frame may follow the one that is leaving now.

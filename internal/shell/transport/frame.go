@@ -15,8 +15,9 @@ const MaxFrameBytes = command.MaxFrameBytes
 
 const (
 	headerBytes = 4 // the frame's length, big-endian
-	// trustedBytes is the most that is allocated on a sender's word alone.
-	trustedBytes = 256 << 10
+	// trustedBytes is the most that is allocated on a peer's word alone, which a full frame of chunks stays within.
+	// A stranger's word is good for only strangerBytes.
+	trustedBytes, strangerBytes = 1536 << 10, 256 << 10
 )
 
 // writeFrame leaves any error for Flush to report.
@@ -30,11 +31,11 @@ func appendFrame(buffer, frame []byte) []byte {
 }
 
 func readFrame(reader *bufio.Reader, limit int) ([]byte, error) {
-	return readGrowingFrame(reader, limit, slices.Grow)
+	return readGrowingFrame(reader, limit, strangerBytes, slices.Grow)
 }
 
-// readGrowingFrame calls grow for the room that a frame needs beyond trustedBytes.
-func readGrowingFrame(reader *bufio.Reader, limit int, grow func(frame []byte, more int) []byte) ([]byte, error) {
+// readGrowingFrame calls grow for the room that a frame needs beyond firstBytes.
+func readGrowingFrame(reader *bufio.Reader, limit, firstBytes int, grow func(frame []byte, more int) []byte) ([]byte, error) {
 	header, err := reader.Peek(headerBytes)
 	if err != nil {
 		return nil, err
@@ -45,7 +46,7 @@ func readGrowingFrame(reader *bufio.Reader, limit int, grow func(frame []byte, m
 	}
 	reader.Discard(headerBytes)
 	size := int(announced)
-	frame := make([]byte, min(size, trustedBytes))
+	frame := make([]byte, min(size, firstBytes))
 	for filled := 0; ; {
 		if _, err := io.ReadFull(reader, frame[filled:]); err != nil {
 			return nil, err

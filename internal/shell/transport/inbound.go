@@ -86,7 +86,7 @@ func (e *Endpoint) readFrames(from topology.NodeID, connection *accepted, reader
 	}
 	var frames [][]byte
 	for {
-		frame, err := readGrowingFrame(reader, MaxFrameBytes, grow)
+		frame, err := readGrowingFrame(reader, MaxFrameBytes, trustedBytes, grow)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) {
 			receive(from, nil)
 		}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -38,7 +37,7 @@ type outbox struct {
 	peerBytes *atomic.Int64 // the sum of bytes over all the peer's outboxes
 
 	mutex sync.Mutex
-	queue [][]byte
+	queue []queuedFrame
 	bytes int // queued or being written
 
 	// The link is run's while bytes is not zero.
@@ -66,7 +65,7 @@ func (o *outbox) add(frame []byte) (kept bool) {
 			return true
 		}
 	default:
-		o.queue = append(o.queue, bytes.Clone(frame))
+		o.queue = append(o.queue, queueCopy(frame))
 		o.bytes += len(frame) + frameOverheadBytes
 	}
 	o.peerBytes.Add(int64(o.bytes - before))
@@ -90,7 +89,7 @@ func (l *link) sendNow(frame []byte) (taken bool) {
 }
 
 func (o *outbox) run(ctx context.Context) {
-	var frames [][]byte
+	var frames []queuedFrame
 	for {
 		select {
 		case <-o.filled:
@@ -125,7 +124,7 @@ func redialIntervalAfter(failure error) time.Duration {
 	return redialInterval
 }
 
-func (o *outbox) write(ctx context.Context, frames [][]byte) error {
+func (o *outbox) write(ctx context.Context, frames []queuedFrame) error {
 	if o.link == nil || o.link.closed.Load() {
 		connection, err := o.connect(ctx)
 		if err != nil {
@@ -142,7 +141,7 @@ func (o *outbox) write(ctx context.Context, frames [][]byte) error {
 		}
 	}
 	for _, frame := range frames {
-		writeFrame(o.link.writer, frame)
+		frame.writeTo(o.link.writer)
 	}
 	err := o.link.writer.Flush()
 	if err != nil {

@@ -98,9 +98,10 @@ func (r *Rows) Append(blocks [][]byte, spareBytes int) {
 		}
 		index.Blob(key)
 		place := r.changes.PutPlaced(r.rowKey(blockRows, r.Len()+offset), block)
-		r.recent = append(r.recent, r.changes.At(place).Value)
+		copied := r.changes.At(place).Value // which no store changes
+		r.recent = append(r.recent, copied)
 		if len(block) <= spareBytes {
-			r.kept[r.Len()+offset] = bytes.Clone(block)
+			r.kept[r.Len()+offset] = copied
 			r.keptBytes += len(block)
 			spareBytes -= len(block)
 		}
