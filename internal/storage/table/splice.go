@@ -6,17 +6,20 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// Splice merges an encoded plain cell into a key without unpacking that, if the key is cached and has no elements, and
+// Splice merges an encoded plain cell into a key without unpacking that, if the key is cached, folded and has no elements, and
 // cell.Splice can do it. The table and effort then end as after Record, Merge and Effort.Add, and the key is live.
 // Otherwise it changes nothing and reports false.
 func (t *Table) Splice(key []byte, written *wire.Reader, vector *hlc.Vector, effort *Effort) (merged bool) {
 	c := t.cache
 	packed := c.packed.Lend(t.owner, key)
-	if packed == nil || len(t.folding.layers) > 0 {
+	if packed == nil {
 		return false
 	}
 	stub := wire.NewReader(packed)
-	stub.SkipUints(2) // as in packStub
+	stub.SkipUints(1) // as in packStub
+	if mark := stub.Uint(); t.folding.shared.Load().mayAddTo(key, mark) {
+		return false
+	}
 	var joined hlc.Vector
 	stub.VectorInto(&joined)
 	held := stub.Unread()
