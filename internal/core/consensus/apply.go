@@ -55,7 +55,10 @@ func (g *Group) noteReplaying() {
 	if g.replaying {
 		g.replayingGroups--
 	}
-	farBehind := g.member.rejoin.replay.begun || (!g.regional() && !g.Current())
+	// For some heartbeats after a cut, a log still counts as current.
+	const manyEntries = 32
+	returning := g.member.progress.commit > g.applied.Index+manyEntries && g.Peers.CatchingUp(g.self)
+	farBehind := g.member.rejoin.replay.begun || (!g.regional() && (returning || !g.Current()))
 	g.replaying = farBehind && g.Applying()
 	if g.replaying {
 		g.replayingGroups++

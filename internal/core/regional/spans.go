@@ -56,6 +56,8 @@ type spans struct {
 	// folding is those of held that lie over the table. It decides what is discarded, so it must follow from the header
 	// alone, and be the same in a replica that has just been restored.
 	folding []*heldSpan
+	// lastStep is no part of the replicated state.
+	lastStep FoldStep
 }
 
 // spansHeader is spans' share of the header, from version.Third on.

@@ -2,6 +2,7 @@ package regional
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -32,8 +33,18 @@ type SpanPart struct {
 	Content    [][]byte
 }
 
+// Took returns the part's share of the time that the span stands for.
+func (p *SpanPart) Took() time.Duration {
+	return p.End.Sub(p.After) / time.Duration(max(1, p.Blocks)) * time.Duration(len(p.Content))
+}
+
 // Encode writes the part.
 func (p *SpanPart) Encode(w *wire.Writer) {
+	size := 160
+	for _, block := range p.Content {
+		size += 4 + len(block)
+	}
+	w.Bytes = slices.Grow(w.Bytes, size)
 	p.Span.encode(w)
 	w.Stamp(p.Fenced)
 	w.Uint(p.WrittenOff)
@@ -87,12 +98,7 @@ func readableFragment(fragment span.Fragment, scratch *cell.Delta) bool {
 
 // ReceiveSpan encodes the command that stores a part of a span.
 func ReceiveSpan(part *SpanPart) []byte {
-	size := 160
-	for _, block := range part.Content {
-		size += 4 + len(block)
-	}
-	w := wire.Writer{Bytes: make([]byte, 0, size)}
-	w.Byte(receiveSpanCommand)
+	w := wire.Writer{Bytes: []byte{receiveSpanCommand}}
 	part.Encode(&w)
 	return w.Bytes
 }

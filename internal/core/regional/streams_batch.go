@@ -55,6 +55,24 @@ func (b Batch) Readable() bool {
 	return true
 }
 
+// Cut returns the two batches that a sender would have made if it had stopped after mostBytes. It reports false if
+// there is no more than that. The batch must be Readable.
+func (b Batch) Cut(mostBytes int) (first, rest Batch, cut bool) {
+	var last []byte
+	records := wire.NewReader(b.Records)
+	for records.More() && len(b.Records)-records.Remaining() < max(mostBytes, 1) {
+		last = records.Blob()
+	}
+	if !records.More() {
+		return b, rest, false
+	}
+	write, at := decodeStreamed(wire.NewReader(last)), len(b.Records)-records.Remaining()
+	first, rest = b, b
+	first.Closed, first.Number, first.Records = write.vector[b.Origin], write.number, b.Records[:at]
+	rest.After, rest.Records = first.Closed, b.Records[at:]
+	return first, rest, true
+}
+
 // Receive encodes the command that adds a batch to its stream.
 func Receive(batch Batch) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 40+len(batch.Records))}

@@ -195,7 +195,7 @@ func (s *streams) step(previous, frontier hlc.Vector, mostRevealed int) hlc.Vect
 			if count++; count == mostRevealed {
 				frontier[origin] = min(frontier[origin], stamp)
 			}
-			return count < mostRevealed
+			return stamp < frontier[origin]
 		})
 	}
 	return frontier

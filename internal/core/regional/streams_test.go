@@ -1,7 +1,9 @@
 package regional
 
 import (
+	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,6 +181,25 @@ func TestAnyNumberOfHiddenWritesHoldUpOnlyTheKeysOfThoseThatMatter(t *testing.T)
 		}
 		if m.MayHide(us, through[us], []byte("other"), matters) || m.HidesWhatMatters(us) != (name != "none") {
 			t.Errorf("when %s matter, another key waits, or status is wrong", name)
+		}
+	}
+}
+
+func TestABatchIsCutWhereItsSenderWouldHaveStopped(t *testing.T) {
+	sender, receiver := servingMachine(t, us), servingMachine(t, ap)
+	for number := range 200 {
+		sender.increment(t, strings.Repeat("k", 1+number*7%90), hlc.Vector{})
+	}
+	sender.Apply(Cover(sender.clock+1000, hlc.Vector{}))
+	whole := sender.batchFor(receiver)
+	whole.Records = bytes.Clone(whole.Records)
+	for _, mostBytes := range []int{1, 100, 777, len(whole.Records) - 1, len(whole.Records)} {
+		for rest, cut := whole, true; cut; {
+			sent, _ := sender.ReadBatch(us, receiver.Position(us), rest.After, whole.Closed, mostBytes)
+			var first Batch
+			if first, rest, cut = rest.Cut(mostBytes); !bytes.Equal(Receive(first), Receive(sent)) {
+				t.Fatalf("cut at %d bytes, a piece is %+v, and not %+v", mostBytes, first, sent)
+			}
 		}
 	}
 }

@@ -30,7 +30,9 @@ type flow struct {
 	unrevealed []shipment
 	progressAt time.Duration // when the region last received more, or was owed nothing
 	revealedAt time.Duration // when it last revealed more, or had nothing left to
-	spans      spanFlow
+	// pausedUntil is when the Pace allows the next chunk of a backlog.
+	pausedUntil time.Duration
+	spans       spanFlow
 }
 
 type shipment struct {
@@ -73,6 +75,13 @@ func (f *flow) windowUsed() (size int) {
 	return size
 }
 
+// noteBacklogSent takes a chunk that took so long to write.
+func (e *Exchange) noteBacklogSent(f *flow, size int, took time.Duration) {
+	now := e.Clock.Elapsed()
+	e.sentBacklog = true
+	f.pausedUntil = now + e.Pace.turn(toSend(size), took, now)
+}
+
 // ship sends a region the next part of each stream that it should get from here:
 // once a round, or one chunk a tick of a backlog, which leaves room for live traffic.
 func (e *Exchange) ship(region hlc.Region, newRound bool) {
@@ -104,7 +113,7 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 			closed = e.Lease.Close(max(e.Clock.Now(), e.Frontier.Wanted()))
 		}
 		// A window that the core itself read from the disk would hold up every request on the node.
-		if f.sent < closed && f.windowUsed() < e.WindowBytes() && !e.Machine.Fetching(origin, f.sent, 2*e.ChunkBytes) {
+		if f.sent < closed && f.windowUsed() < e.WindowBytes() && now >= f.pausedUntil && !e.Machine.Fetching(origin, f.sent, 2*e.ChunkBytes) {
 			batch, last := e.Machine.ReadBatch(origin, theirs.Position, f.sent, closed, e.ChunkBytes)
 			if f.sent, f.draining = batch.Closed, batch.Closed < closed; last != 0 {
 				f.unrevealed = append(f.unrevealed, shipment{last, len(batch.Records)})
@@ -112,7 +121,9 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 			if origin == e.region.Third(region) {
 				e.Counters["batches relayed"]++
 			}
-			e.sentBacklog = e.sentBacklog || f.draining
+			if f.draining {
+				e.noteBacklogSent(f, len(batch.Records), batch.Closed.Sub(batch.After))
+			}
 			e.send(r.node, batchMessage, batch.Encode)
 		}
 	}

@@ -21,9 +21,10 @@ type intake struct {
 	waiting                      []arrival
 	waitingBytes, submittedBytes int
 	// Those commands bring the span with spanID up to so many blocks.
-	spanID     uint64
-	spanBlocks int
-	lead       lead
+	spanID       uint64
+	spanBlocks   int
+	lead         lead
+	appliedBytes int // since the last command in lead
 	// pausedUntil is when the Pace allows the next command.
 	pausedUntil time.Duration
 }
@@ -31,7 +32,7 @@ type intake struct {
 // arrival is a batch that is ready for the log.
 type arrival struct {
 	command []byte
-	// took is how long its origin took to write it, if it is a whole chunk of a backlog or part of a span.
+	// took is how long its origin took to write it, if it is part of a backlog or of a span.
 	// Otherwise it is zero.
 	took time.Duration
 	// closed is the batch's. It is zero for a part of a merged span.
@@ -130,12 +131,40 @@ func (e *Exchange) onBatch(from *remote, batch regional.Batch) {
 		e.Frontier.Stride()
 	}
 	batch.WrittenOff = e.Machine.WrittenOff()[batch.Origin]
-	next := arrival{command: regional.Receive(batch), closed: batch.Closed}
-	if len(batch.Records) >= e.ChunkBytes && e.Clock.Now().Sub(batch.Closed) > paceMemory {
-		next.took = batch.Closed.Sub(accepted)
+	old := len(batch.Records) >= e.ChunkBytes && e.Clock.Now().Sub(batch.Closed) > paceMemory
+	crowded := e.Pace.crowded(e.Clock.Elapsed())
+	// What arrives during a drain is part of it, or all of that would go in at once behind the last chunk.
+	old = old || (crowded && len(in.waiting) > 0 && in.waiting[len(in.waiting)-1].took > 0)
+	in.accepted = accepted
+	// The frontier moves by a batch of every shard at once, and any request can then have all of that revealed in one turn.
+	inPieces := old && crowded && batch.Epoch == e.Machine.Position(batch.Origin).Epoch
+	for inPieces {
+		piece, rest, cut := batch.Cut(e.ChunkBytes / piecesInChunk)
+		if !cut {
+			break
+		}
+		in.queue(piece, old)
+		batch = rest
 	}
-	in.accepted, in.waiting, in.waitingBytes = batch.Closed, append(in.waiting, next), in.waitingBytes+len(next.command)
+	in.queue(batch, old)
 	e.feed(batch.Origin)
+}
+
+// piecesInChunk is how finely a busy lane takes in a backlog.
+const piecesInChunk = 8
+
+// queue leaves out a batch that brings nothing new. Old means that it is part of a backlog.
+func (in *intake) queue(batch regional.Batch, old bool) {
+	if batch.Closed <= in.accepted {
+		return
+	}
+	next := arrival{command: regional.Receive(batch), closed: batch.Closed}
+	if old {
+		next.took = batch.Closed.Sub(in.accepted)
+	}
+	in.accepted = batch.Closed
+	in.waiting = append(in.waiting, next)
+	in.waitingBytes += len(next.command)
 }
 
 func (e *Exchange) feed(origin hlc.Region) {
@@ -150,12 +179,10 @@ func (e *Exchange) feed(origin hlc.Region) {
 		command, term := in.waiting[0].command, e.term
 		took := in.waiting[0].took
 		if in.waiting[0].closed == 0 {
-			in.pausedUntil = now + e.Pace.afterSpanPart(len(command), took, e.Peers.DurableTrip(e.Peers.Self()), now)
+			pause := e.Pace.afterSpanPart(len(command), took, e.Peers.DurableTrip(e.Peers.Self()), now)
+			in.pausedUntil = now + max(pause, e.Pace.turn(toStore(len(command)), took, now))
 		} else if took > 0 {
-			in.pausedUntil = now + e.Pace.after(took, now)
-			if e.awaitsNextLeap(origin) { // the core's time is better spent on the fold
-				in.pausedUntil = max(in.pausedUntil, now+min(took, longestPause))
-			}
+			e.pauseAfterBatch(origin, len(command), took)
 		}
 		in.waiting = slices.Delete(in.waiting, 0, 1)
 		in.waitingBytes, in.submittedBytes = in.waitingBytes-len(command), in.submittedBytes+len(command)
@@ -169,9 +196,32 @@ func (e *Exchange) feed(origin hlc.Region) {
 			}
 			if in.submittedBytes -= len(command); result != consensus.Applied || e.Machine.Outcome().Refused {
 				*in = intake{submittedBytes: in.submittedBytes}
-			} else if len(command) >= e.ChunkBytes {
-				in.lead.note(e.Group.Applied().Index, e.Clock.Elapsed())
+			} else if took > 0 || len(command) >= e.ChunkBytes {
+				e.noteApplied(in, len(command))
 			}
 		})
 	}
+}
+
+// noteApplied adds to the lead for each chunk, in however many pieces.
+func (e *Exchange) noteApplied(in *intake, size int) {
+	if in.appliedBytes += size; in.appliedBytes >= e.ChunkBytes {
+		in.appliedBytes = 0
+		in.lead.note(e.Group.Applied().Index, e.Clock.Elapsed())
+	}
+}
+
+func (e *Exchange) pauseAfterBatch(origin hlc.Region, size int, took time.Duration) {
+	in, now := &e.intakes[origin], e.Clock.Elapsed()
+	pause := max(e.Pace.after(size, e.ChunkBytes, took, now), e.Pace.turn(toReplay(size, e.Machine.Folding()), took, now))
+	if e.awaitsNextLeap(origin) { // the core's time is better spent on the fold
+		pause = max(pause, min(took, longestPause))
+	}
+	// A pause ends only at a tick. Small batches must make up for that, or a stream would not keep its least speed.
+	const mostMadeUp = 25 * time.Millisecond
+	from := now
+	if size < e.ChunkBytes {
+		from = max(in.pausedUntil, now-mostMadeUp)
+	}
+	in.pausedUntil = from + pause
 }

@@ -1,6 +1,11 @@
 package stream
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/regional"
+)
 
 const (
 	// A write is slow after slowInCrowd on a node that has many clients to hold up, and otherwise after slowAlone.
@@ -14,8 +19,8 @@ const (
 	mostPause = longestPause * storedPerPause / (256 << 10)
 	// However slow the writes, a stream goes in this many times as fast as it was written, so a drain ends.
 	leastSpeed = 3
-	// Nobody waits for a fold, so on a busy node its steps are at least this far apart, and not only once writes have been slow.
-	leastFoldPause = 25 * time.Millisecond
+	// Turns may hold it to less, since a busy lane cannot reveal three times the usual writes and stay quick.
+	leastSpeedInTurns = 2
 	// A batch belongs to a backlog if it is this old. A drain is over, and so are writes, after as long without any.
 	paceMemory = time.Second
 )
@@ -33,6 +38,8 @@ type Pace struct {
 	adjustedAt     time.Duration
 
 	drainingUntil, writingUntil, readingUntil, crowdedUntil time.Duration
+
+	turns turns
 }
 
 // NoteRead says that a read has needed the core, as the first of each key does during a fold.
@@ -74,10 +81,22 @@ func (p *Pace) share(size, perPause int, now time.Duration) time.Duration {
 	return min(p.pause*time.Duration(size)/time.Duration(perPause), longestPause)
 }
 
-// after returns how long a stream must wait after a chunk of a backlog, which took so long to write.
-func (p *Pace) after(took, now time.Duration) time.Duration {
-	return min(p.share(1, 1, now), took/leastSpeed)
+// after returns how long a stream must wait after a batch of a backlog, which took so long to write.
+func (p *Pace) after(size, chunkBytes int, took, now time.Duration) time.Duration {
+	return min(p.share(min(size, chunkBytes), chunkBytes, now), took/leastSpeed)
 }
+
+// turn returns how long a stream must wait, after some work, for the other streams of a busy lane to have theirs.
+// Took is as in after.
+func (p *Pace) turn(cost, took, now time.Duration) time.Duration {
+	if !p.crowded(now) {
+		return 0
+	}
+	return min(p.turns.take(cost, now), took/leastSpeedInTurns)
+}
+
+// crowded reports whether the lane is busy with clients, whom any long piece of work would hold up.
+func (p *Pace) crowded(now time.Duration) bool { return now < p.crowdedUntil }
 
 // What a pause between two chunks of batches is worth in other work. Storing a span costs the core next to
 // nothing, and folding it costs about a third of what replaying as many bytes does.
@@ -94,21 +113,26 @@ func (p *Pace) afterSpanPart(size int, took, diskDelay, now time.Duration) time.
 }
 
 // foldStep returns how much the cursor's next command should fold, and how long the one after it must wait.
-// Steps are small while there are clients to hold up.
-func (p *Pace) foldStep(chunkBytes int, now time.Duration) (size int, pause time.Duration) {
+// Steps are small while there are clients to hold up. A span is in the order of its keys, so its next rows are mostly like the last.
+func (p *Pace) foldStep(chunkBytes int, last regional.FoldStep, now time.Duration) (size int, pause time.Duration) {
+	const rowsInCrowd, usualRowBytes = 256, 32
 	size = chunkBytes / 4
 	if now >= max(p.writingUntil, p.readingUntil) {
 		size = 2 * chunkBytes
 	}
-	pause = p.share(size, foldedPerPause, now)
-	if now < p.crowdedUntil {
-		pause = max(pause, leastFoldPause)
+	rowBytes := max(last.Bytes/max(last.Rows, 1), usualRowBytes)
+	if p.crowded(now) {
+		size = min(size, rowsInCrowd*rowBytes)
 	}
-	return size, pause
+	return size, max(p.share(size, foldedPerPause, now), p.turn(toFold(size, size/rowBytes), math.MaxInt64, now))
 }
 
 // ReplayDivisor returns by how much to divide what strong logs that are far behind may apply in one turn.
 func (p *Pace) ReplayDivisor(now time.Duration) int {
 	const mostDivisor = 8 // which still gains on a flash sale
-	return min(1+int(p.share(1, 1, now)/(2*leastPause)), mostDivisor)
+	divisor := 1 + int(p.share(1, 1, now)/(2*leastPause))
+	if p.crowded(now) {
+		return mostDivisor
+	}
+	return min(divisor, mostDivisor)
 }

@@ -1,8 +1,11 @@
 package stream
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/quayside/tidemark/internal/core/regional"
 )
 
 // paced plays a drain of chunks that each took a minute to write, beside a write every millisecond.
@@ -16,7 +19,7 @@ func (p *paced) run(length time.Duration, draining, crowded bool, took func(paus
 	var pause, total time.Duration
 	for range length / time.Millisecond {
 		if p.now += time.Millisecond; draining {
-			pause = p.after(time.Minute, p.now)
+			pause = p.after(1, 1, time.Minute, p.now)
 		}
 		if total += pause; took != nil {
 			p.Note(took(pause), crowded, p.now)
@@ -58,7 +61,7 @@ func TestWritesThatAreInNoDangerDoNotHoldADrainBack(t *testing.T) {
 	}{"they were always slow": {150 * time.Millisecond, true}, "they are few": {3 * time.Millisecond, false}} {
 		p := calm(each.usual)
 		p.run(5*time.Second, true, each.crowded, always(200*time.Millisecond))
-		if pause := p.after(time.Minute, p.now); pause > time.Millisecond {
+		if pause := p.after(1, 1, time.Minute, p.now); pause > time.Millisecond {
 			t.Errorf("%s: the pause is %v", name, pause)
 		}
 	}
@@ -67,15 +70,15 @@ func TestWritesThatAreInNoDangerDoNotHoldADrainBack(t *testing.T) {
 func TestTheSlowestPaceGainsOnAnyStreamAndEndsWithTheWrites(t *testing.T) {
 	p := calm(3 * time.Millisecond)
 	p.run(5*time.Second, true, false, always(time.Second))
-	if pause := p.after(time.Minute, p.now); pause != longestPause {
+	if pause := p.after(1, 1, time.Minute, p.now); pause != longestPause {
 		t.Errorf("beside writes that take a second, the pause is %v", pause)
 	}
 	const span = 30 * time.Millisecond
-	if pause := p.after(span, p.now); pause > span/leastSpeed {
+	if pause := p.after(1, 1, span, p.now); pause > span/leastSpeed {
 		t.Errorf("a chunk that took %v to write waits for %v", span, pause)
 	}
 	p.run(paceMemory, true, false, nil)
-	if pause := p.after(time.Minute, p.now); pause != 0 {
+	if pause := p.after(1, 1, time.Minute, p.now); pause != 0 {
 		t.Errorf("with no writes, the pause is %v", pause)
 	}
 }
@@ -91,7 +94,7 @@ func TestEveryKindOfCatchingUpGivesWayAsFarAsBatchesDo(t *testing.T) {
 	if pause := p.afterSpanPart(chunkBytes, took, 0, p.now); pause > took/leastSpeed {
 		t.Errorf("a part that took %v to write waits for %v", took, pause)
 	}
-	if _, pause := p.foldStep(chunkBytes, p.now); pause < longestPause/2 {
+	if _, pause := p.foldStep(chunkBytes, regional.FoldStep{}, p.now); pause < longestPause/2 {
 		t.Errorf("a step of a fold waits for %v", pause)
 	}
 	if p.ReplayDivisor(p.now) == 1 {
@@ -120,9 +123,9 @@ func TestStoringASpanGivesWayToTheLogWithNoClients(t *testing.T) {
 func TestAFoldTakesSmallStepsBesideClientsWhoOnlyRead(t *testing.T) {
 	const chunkBytes = 256 << 10
 	var p Pace
-	alone, _ := p.foldStep(chunkBytes, time.Hour)
+	alone, _ := p.foldStep(chunkBytes, regional.FoldStep{}, time.Hour)
 	p.NoteRead(time.Hour)
-	if size, pause := p.foldStep(chunkBytes, time.Hour); size > alone/8 || pause != 0 {
+	if size, pause := p.foldStep(chunkBytes, regional.FoldStep{}, time.Hour); size > alone/8 || pause != 0 {
 		t.Errorf("a step has %d bytes, against %d with no clients, and the next waits for %v", size, alone, pause)
 	}
 }
@@ -130,17 +133,76 @@ func TestAFoldTakesSmallStepsBesideClientsWhoOnlyRead(t *testing.T) {
 func TestABusyNodeGivesWayLongBeforeItWouldRefuse(t *testing.T) {
 	p := calm(3 * time.Millisecond)
 	p.run(3*time.Second, true, true, always(40*time.Millisecond))
-	if pause := p.after(time.Minute, p.now); pause != longestPause {
+	if pause := p.after(1, 1, time.Minute, p.now); pause != longestPause {
 		t.Errorf("beside a crowd of writes that take 40 ms, the pause is %v", pause)
 	}
 }
 
+// Before there were turns, each of a lane's shards folded 64 KiB every 25 ms, whatever its rows.
 func TestAFoldNeverRunsFlatOutOnABusyNode(t *testing.T) {
-	for _, busy := range []bool{false, true} {
+	const shards, chunkBytes = 6, 256 << 10
+	for _, rowBytes := range []int{40, 1000} {
 		p := calm(3 * time.Millisecond)
-		p.run(10*time.Second, true, busy, always(3*time.Millisecond))
-		if _, pause := p.foldStep(256<<10, p.now); (pause >= leastFoldPause) != busy {
-			t.Errorf("with quick writes, and busy %v, a fold pauses for %v", busy, pause)
+		p.run(10*time.Second, true, true, always(3*time.Millisecond))
+		var dueAt [shards]time.Duration
+		folded := 0
+		for range 1000 {
+			p.run(time.Millisecond, true, true, always(3*time.Millisecond))
+			for shard := range dueAt {
+				if p.now >= dueAt[shard] {
+					size, pause := p.foldStep(chunkBytes, regional.FoldStep{Bytes: 100 * rowBytes, Rows: 100}, p.now)
+					dueAt[shard] = p.now + pause
+					folded += size
+				}
+			}
 		}
+		if rows := folded / rowBytes; folded > shards*40*chunkBytes/4 || rows > 60_000 || rows < 10_000 {
+			t.Errorf("in a second, a busy lane folds %d bytes in %d rows", folded, rows)
+		}
+	}
+	p := calm(3 * time.Millisecond)
+	p.run(10*time.Second, true, false, always(3*time.Millisecond))
+	if _, pause := p.foldStep(chunkBytes, regional.FoldStep{}, p.now); pause > time.Millisecond {
+		t.Errorf("beside a few quick writes, a fold pauses for %v", pause)
+	}
+}
+
+func TestTheStreamsOfABusyLaneTakeTurnsAndShareAThirdOfIt(t *testing.T) {
+	const cost = 2 * time.Millisecond
+	for _, streams := range []int{1, 12, 60} {
+		p := calm(3 * time.Millisecond)
+		dueAt, counts := make([]time.Duration, streams), make([]int, streams)
+		for elapsed := range 10_000 {
+			p.run(time.Millisecond, false, true, always(3*time.Millisecond))
+			together := 0
+			for stream := range dueAt {
+				if p.now >= dueAt[stream] {
+					dueAt[stream] = p.now + p.turn(cost, time.Minute, p.now)
+					counts[stream]++
+					together++
+				}
+			}
+			if together > 1 && elapsed > 0 {
+				t.Fatalf("%d of %d streams went together", together, streams)
+			}
+		}
+		fair := int(10 * time.Second / laneShare / cost / time.Duration(streams))
+		if slices.Min(counts) < fair-1 || slices.Max(counts) > fair+2 {
+			t.Errorf("%d streams had from %d to %d turns each, not %d", streams, slices.Min(counts), slices.Max(counts), fair)
+		}
+	}
+}
+
+func TestNoQueueOfTurnsKeepsAStreamFromGaining(t *testing.T) {
+	const took = 30 * time.Millisecond
+	p := calm(3 * time.Millisecond)
+	p.run(time.Second, false, true, always(3*time.Millisecond))
+	for range 1000 {
+		if pause := p.turn(time.Second, took, p.now); pause > took/leastSpeedInTurns {
+			t.Fatalf("a chunk that took %v to write waits for %v", took, pause)
+		}
+	}
+	if pause := p.turn(time.Millisecond, time.Hour, p.now); pause > longestPause {
+		t.Errorf("the queue is %v long", pause)
 	}
 }

@@ -48,7 +48,7 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 	theirs, f := &r.spans.streams[origin], &r.flows[origin].spans
 	if theirs.goal == 0 || theirs.goal == f.forgone || !e.maySpan(region, origin) {
 		f.goal = 0
-		return origin == e.region && e.expectsTarget(r)
+		return e.expectsTarget(r) // it asks for relays too, until it has heard the third region
 	}
 	if f.goal != theirs.goal {
 		f.goal = theirs.goal
@@ -152,8 +152,21 @@ func (e *Exchange) nextBlock(r *remote, offered *regional.Span) (block int, due 
 	for _, shipped := range f.inFlight {
 		windowUsed += shipped.size
 	}
+	if now < r.flows[offered.Origin].pausedUntil {
+		return f.sent, false
+	}
 	// A span with no blocks is sent as one empty part.
-	return f.sent, len(f.inFlight) == 0 || (f.sent < offered.Blocks && windowUsed < windowChunks*e.ChunkBytes)
+	return f.sent, len(f.inFlight) == 0 || (f.sent < offered.Blocks && windowUsed < e.spanWindow(offered, taken))
+}
+
+// spanWindow opens slowly on a busy lane. The receiver is likely to be as busy, and must check all that all its shards are sent.
+func (e *Exchange) spanWindow(offered *regional.Span, takenBlocks int) int {
+	const firstChunks, growthDivisor = 2, 4
+	if !e.Pace.crowded(e.Clock.Elapsed()) {
+		return e.WindowBytes()
+	}
+	takenBytes := offered.Bytes / max(1, offered.Blocks) * takenBlocks
+	return min(firstChunks*e.ChunkBytes+takenBytes/growthDivisor, e.WindowBytes())
 }
 
 // sendSpanPart sends about a chunk of the blocks that nextBlock has asked for.
@@ -167,7 +180,7 @@ func (e *Exchange) sendSpanPart(r *remote, offered regional.Span, blocks [][]byt
 	part.Content = blocks[:count]
 	f.sent += count
 	f.inFlight = append(f.inFlight, spanShipment{f.sent, size})
-	e.sentBacklog = true
+	e.noteBacklogSent(&r.flows[offered.Origin], size, part.Took())
 	e.send(r.node, spanMessage, part.Encode)
 }
 

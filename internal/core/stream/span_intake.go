@@ -280,7 +280,7 @@ func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
 	}
 	in.dropBatches()
 	next := arrival{command: regional.ReceiveSpan(part)}
-	next.took = part.End.Sub(part.After) / time.Duration(max(1, part.Blocks)) * time.Duration(len(part.Content))
+	next.took = part.Took()
 	in.spanID = part.ID
 	in.spanBlocks = end
 	in.waiting = append(in.waiting, next)
@@ -300,7 +300,7 @@ func (e *Exchange) tickFold() {
 	if !e.Machine.Folding() || c.submitted || now < c.pausedUntil || e.outruns(&c.lead) {
 		return
 	}
-	size, pause := e.Pace.foldStep(e.ChunkBytes, now)
+	size, pause := e.Pace.foldStep(e.ChunkBytes, e.Machine.LastFoldStep(), now)
 	c.submitted = true
 	c.pausedUntil = now + pause
 	e.Group.Submit(regional.Fold(size), e.commitDeadline(), func(consensus.ProposalResult) {
