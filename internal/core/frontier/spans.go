@@ -48,6 +48,26 @@ func (t *Tracker) Target() hlc.Timestamp { return t.aim.target }
 // Aiming reports whether the frontier has yet to reach the target.
 func (t *Tracker) Aiming() bool { return !t.both(t.aim.target).Within(t.Frontier()) }
 
+// LeapFor returns how far the frontier must leap, by the time in which the spans were written, before it can include a past.
+func (t *Tracker) LeapFor(past hlc.Vector) (length time.Duration) {
+	for _, origin := range t.region.Others() {
+		length = max(length, t.leapBetween(t.Frontier()[origin], past[origin]))
+	}
+	return length
+}
+
+// LeapAbroadFor is LeapFor in the nearer of the other regions, for this one's writes up to a time.
+func (t *Tracker) LeapAbroadFor(through hlc.Timestamp) time.Duration {
+	return t.leapBetween(t.abroad[t.region], through)
+}
+
+func (t *Tracker) leapBetween(reached, needed hlc.Timestamp) time.Duration {
+	if reached == 0 || needed <= reached || t.aim.target <= reached {
+		return 0
+	}
+	return t.aim.target.Sub(reached)
+}
+
 // AimAt raises the target. The cluster must be at version.Third.
 func (t *Tracker) AimAt(target hlc.Timestamp) { t.joinAim(aim{target: target}) }
 
