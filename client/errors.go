@@ -21,7 +21,7 @@ type Error struct {
 }
 
 // Only ErrUnknown leaves open whether a write took effect. After any error that
-// is not ErrUnknown, a context's included, it did not and never will. A refused repeat
+// is not ErrUnknown or ErrScript, a context's included, it did not and never will. A refused repeat
 // of a write that is in doubt is both ErrUnknown and its refusal; see Session.Once.
 var (
 	// ErrUnknown means that a write may have taken effect, or may yet.
@@ -53,6 +53,8 @@ var (
 	ErrLostPlace = &Error{Class: "LOSTPLACE"}
 	// ErrCrossSlot means that a transaction names keys of different slots.
 	ErrCrossSlot = &Error{Class: "CROSSSLOT"}
+	// ErrScript means that a script ran, and ended with an error. The writes that it had made by then stay.
+	ErrScript = &Error{Class: "SCRIPT"}
 	// ErrInvalid means that the request is at fault in some other way.
 	ErrInvalid = &Error{Class: "ERR"}
 	// ErrClosed means that the Client was closed.

@@ -37,8 +37,8 @@ func (s *Session) AtomicIfUnchanged(ctx context.Context, watch Watch, steps ...S
 func (s *Session) transact(ctx context.Context, words []string, steps []Step) (replies []any, ran bool, err error) {
 	var key string
 	for _, step := range steps {
-		if len(step) > 1 {
-			key = step[1]
+		if named, has := step.key(); has {
+			key = named
 		}
 		words = append(append(words, strconv.Itoa(len(step))), step...)
 	}

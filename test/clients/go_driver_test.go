@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/shell/host"
 	"github.com/quayside/tidemark/internal/security/certificate"
 )
 
@@ -24,6 +25,7 @@ const asDriver = "TIDEMARK_TEST_DRIVER"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asDriver) == "" {
+		os.Setenv(host.ScriptsVariable, "1")
 		m.Run()
 		return
 	}

@@ -27,7 +27,7 @@ func (d *goDriver) invoke(ctx context.Context, session *client.Session, level cl
 	}
 	for _, given := range o.Args {
 		wanted := signature.In(min(len(arguments), signature.NumIn()-1))
-		if wanted.Kind() == reflect.Slice {
+		if signature.IsVariadic() && len(arguments) >= signature.NumIn()-1 {
 			wanted = wanted.Elem()
 		}
 		arguments = append(arguments, argumentOf(given, wanted))

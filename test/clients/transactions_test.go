@@ -30,3 +30,19 @@ func (c *cluster) transactions(t *testing.T, d *driver) {
 	us.call(strong, "atomicIfUnchanged", watch, add).is("null")
 	us.call(strong, "get", key).is(`"12"`)
 }
+
+func (c *cluster) scripts(t *testing.T, d *driver) {
+	const add = "return {redis.call('INCRBY', KEYS[1], ARGV[1]), ARGV[2]}"
+	keys := []string{keysOf(t)("key")}
+	us, ap := c.connect(t, d, "us").session(), c.connect(t, d, "ap")
+	us.call(causal, "set", keys[0], "10").is("null")
+	first := order{Once: "first"}
+	us.with(first).call(strong, "eval", add, keys, "2", "a").gives("[12 a]")
+	ap.session().with(first).call(strong, "eval", add, keys, "2", "a").gives("[12 a]")
+	us.call(strong, "eval", "return false", []string{}).is("null")
+	us.call(strong, "eval", add, []string{"a", "b"}, "2").fails("CROSSSLOT")
+
+	// The script's own error is never retried, and the session's token has the write that came before it.
+	us.call(strong, "eval", "redis.call('INCR', KEYS[1]) return {err = 'NOQUORUM so it says'}", keys).fails("SCRIPT")
+	ap.session(us.token()).call(causal, "get", keys[0]).is(`"13"`)
+}

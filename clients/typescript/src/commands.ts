@@ -1,7 +1,7 @@
 import { Reads } from "./reads.js";
 import { asBoolean, asCount, asList, asScore, asScored, asText, scoreText, type Scored } from "./replies.js";
 import { owned, type Bytes, type Reply } from "./request.js";
-import { transact, type Step, type StepReply, type Watch } from "./transactions.js";
+import { evaluate, transact, type Step, type StepReply, type Watch } from "./transactions.js";
 
 /** The fields of a hash, or of an entry of a stream. */
 export type Fields = Readonly<Record<string, Bytes>>;
@@ -157,6 +157,14 @@ export class StrongCommands<Value extends Bytes = string> extends Commands<Value
    */
   atomicIfUnchanged(watch: Watch, ...steps: Step[]): Promise<StepReply[] | null> {
     return transact(this.sender, steps, watch);
+  }
+
+  /**
+   * Runs a Lua script on some keys as one operation. It is retried as any write is, and runs once.
+   * If the script fails the error's code is SCRIPT, and its earlier writes stay.
+   */
+  eval(script: Bytes, keys: readonly Bytes[], ...args: Bytes[]): Promise<Reply> {
+    return evaluate(this.sender, script, keys, args);
   }
 
   async setIfAbsent(key: Bytes, value: Bytes): Promise<boolean> {

@@ -1,4 +1,4 @@
-/** The first word of a node's error, or one of the last three, which are the client's own. */
+/** The first word of a node's error, or one of the last four, which are the client's own. */
 export type ErrorCode =
   | "UNKNOWN" // a write may have taken effect, or may yet
   | "NOQUORUM" // the machines or regions needed cannot be reached
@@ -13,13 +13,16 @@ export type ErrorCode =
   | "LOSTPLACE" // entries may lie behind a stream's cursor; follow it again from "0", and pass over the ids that you have had
   | "CROSSSLOT" // a transaction names keys of different slots
   | "ERR"
+  | "SCRIPT" // a script ran, and ended with this error; the writes that it had made by then stay
   | "UNAVAILABLE" // no node answered
   | "ABORTED"
   | "CLOSED";
 
 const PASSING: ReadonlySet<ErrorCode> = new Set(["UNKNOWN", "NOQUORUM", "BEHIND", "OVERLOADED", "UNAVAILABLE"]);
 
-/** A failed call. Only UNKNOWN leaves open whether a write took effect. After any other it did not and never will. */
+/**
+ * A failed call. Only UNKNOWN leaves open whether a write took effect. After any other but SCRIPT it did not and never will.
+ */
 export class TidemarkError extends Error {
   override readonly name = "TidemarkError";
   /** Set on UNKNOWN. To settle the write, repeat it with `session.once` and this id, within 15 minutes of the call. */

@@ -1,4 +1,4 @@
-import { parseError, type TidemarkError } from "./errors.js";
+import { parseError, TidemarkError } from "./errors.js";
 import type { Bytes, Reply } from "./request.js";
 import type { Sender } from "./sender.js";
 
@@ -14,11 +14,24 @@ export interface Watch {
   state: string;
 }
 
+/** A transaction is routed by the first key that a step names. */
+function firstKey(step: Step): Bytes | undefined {
+  if (!/^EVAL/i.test(String(step[0]))) return step[1];
+  return String(step[2]) === "0" ? undefined : step[3];
+}
+
+/** As a step, the script's error comes inside a reply, and so cannot be taken for a node's. */
+export async function evaluate(sender: Sender, script: Bytes, keys: readonly Bytes[], args: Bytes[]): Promise<Reply> {
+  const [reply = null] = (await transact(sender, [["EVAL", script, String(keys.length), ...keys, ...args]])) ?? [];
+  if (reply instanceof TidemarkError) throw new TidemarkError("SCRIPT", reply.message.trim());
+  return reply;
+}
+
 /** Gives null if the watched key has changed. */
 export async function transact(sender: Sender, steps: readonly Step[], watch?: Watch): Promise<StepReply[] | null> {
   const start = watch === undefined ? ["ATOMIC"] : ["ATOMIC", "WATCHED", watch.key, watch.state];
   const words = start.concat(steps.flatMap((step) => [String(step.length), ...step]));
-  const key = steps.find((step) => step.length > 1)?.[1];
+  const key = steps.map(firstKey).find((named) => named !== undefined);
   const replies = (await sender.write("strong", words, key)) as (Reply | Error)[] | null;
   return replies?.map((reply) => (reply instanceof Error ? parseError(reply.message) : reply)) ?? null;
 }

@@ -3,7 +3,7 @@ from datetime import datetime
 from itertools import chain
 from typing import Any
 
-from ._errors import parse_error
+from ._errors import ScriptError, TidemarkError, parse_error
 from ._reads import Reads
 from ._replies import Bounded, Reservation, Scored, Value, Watch, decode
 from ._request import Word, milliseconds
@@ -104,6 +104,13 @@ class Commands(Reads[Value]):
         return int(self.write("ZREMRANGEBYSCORE", key, str(min), str(max)))
 
 
+def _first_key(step: Sequence[Word]) -> Sequence[Word]:
+    """Gives the first key that a step names, if any. A transaction is routed by that."""
+    if len(step) > 2 and step[0][:4].upper() in ("EVAL", b"EVAL"):
+        return () if step[2] in ("0", b"0") else step[3:4]
+    return step[1:2]
+
+
 class StrongCommands(Commands[Value]):
     """Adds the conditional writes, which are strong only. Those that give a bool tell whether they wrote."""
 
@@ -127,10 +134,23 @@ class StrongCommands(Commands[Value]):
         """
         return self._transact(["ATOMIC", "WATCHED", watch.key, watch.state], steps)
 
+    def eval(self, script: Word, keys: Sequence[Word], *arguments: Word) -> Any:
+        """Runs a Lua script on some keys as one operation. It is retried as any write is, and runs once.
+
+        If the script fails this raises ScriptError, and its earlier writes stay.
+        """
+        if isinstance(keys, str | bytes):
+            raise TypeError("keys must be a list")
+        # As a step, the script's error comes inside a reply, and so cannot be taken for a node's.
+        (reply,) = self.atomic(["EVAL", script, str(len(keys)), *keys, *arguments])
+        if isinstance(reply, TidemarkError):
+            raise ScriptError(str(reply).strip())
+        return reply
+
     def _transact(self, words: list[Word], steps: Sequence[Sequence[Word]]) -> list[Any] | None:
         for step in steps:
             words += (str(len(step)), *step)
-        key = next((step[1] for step in steps if len(step) > 1), None)
+        key = next((key for step in steps for key in _first_key(step)), None)
         replies = self._sender.write(self.level, words, key)
         return None if replies is None else list(map(self._step_reply, replies))
 

@@ -2,7 +2,10 @@ import re
 
 
 class TidemarkError(Exception):
-    """A failed call. Only UnknownError leaves open whether a write took effect: after any other it never will."""
+    """A failed call. Only UnknownError leaves open whether a write took effect: after any other it never will.
+
+    The one exception is ScriptError, which follows whatever its script had written.
+    """
 
     code = "ERR"
     """The first word of the node's error."""
@@ -107,6 +110,12 @@ class CrossSlotError(TidemarkError):
     """A transaction names keys of different slots."""
 
     code = "CROSSSLOT"
+
+
+class ScriptError(TidemarkError):
+    """A script ran, and ended with this error. The writes that it had made by then stay."""
+
+    code = "SCRIPT"
 
 
 class InvalidError(TidemarkError):
