@@ -66,23 +66,23 @@ install_redis_py() {
 	fi
 }
 
-# install_python_tools makes clients/python/.venv, which has the linter, the type checker, what builds a wheel, and a
-# recent redis-py. It is a link into the user's cache, so that checkouts share it.
+# install_python_tools makes clients/python/.venv, which has the linter, the type checker, what builds a wheel, a
+# recent redis-py and the library limits. It is a link into the user's cache, so that checkouts share it.
 install_python_tools() {
-	local ruff=0.16.9 mypy=2.3.0 redis=7.4.0 setuptools=84.0.0
-	local tools=${XDG_CACHE_HOME:-$HOME/.cache}/tidemark/python-$ruff-$mypy-$redis-$setuptools
+	local ruff=0.16.9 mypy=2.3.0 redis=7.4.0 setuptools=84.0.0 limits=5.8.0
+	local tools=${XDG_CACHE_HOME:-$HOME/.cache}/tidemark/python-$ruff-$mypy-$redis-$setuptools-$limits
 	if ! [ -e "$tools/complete" ]; then
 		echo "installing ruff, mypy and redis-py $redis"
 		rm -rf "$tools"
 		if command -v micromamba >/dev/null; then
 			micromamba create -q -y -p "$tools" -c conda-forge python=3.11 pip \
-				"ruff=$ruff" "mypy=$mypy" "redis-py=$redis" "setuptools=$setuptools"
+				"ruff=$ruff" "mypy=$mypy" "redis-py=$redis" "setuptools=$setuptools" "limits=$limits"
 		else
 			if command -v apt-get >/dev/null && ! python3 -c 'import ensurepip' 2>/dev/null; then
 				install_debian python3-venv
 			fi
 			python3 -m venv "$tools"
-			"$tools/bin/pip" install --quiet "ruff==$ruff" "mypy==$mypy" "redis==$redis" "setuptools==$setuptools"
+			"$tools/bin/pip" install --quiet "ruff==$ruff" "mypy==$mypy" "redis==$redis" "setuptools==$setuptools" "limits==$limits"
 		fi
 		touch "$tools/complete"
 	fi

@@ -19,6 +19,7 @@ func TestScripts(t *testing.T) {
 	c := startCluster(t, dev.Options{RoundTrips: nearby})
 	t.Run("real", c.testScriptsMatchARealServer)
 	t.Run("levels", c.testAScriptTakesATokenAndAnID)
+	t.Run("libraries", c.testLocksAndLimitersThroughACutAndAKill)
 }
 
 // No script here has a space. Those that run their arguments take the steps of transactionGrammar.
