@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/shell/host"
 	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 // asDriver is in the environment of this program when it is the Go client's driver.
