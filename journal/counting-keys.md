@@ -26,3 +26,21 @@ So `MEMORY USAGE` now reads the key and gives the size of that. A command in the
 `--cluster info` adds up every node's `DBSIZE`, as cluster libraries do, so its sum is too high. A node cannot tell those callers from `--bigkeys`, which needs
 a count of all that `SCAN` lists. `DBSIZE` therefore follows `SCAN`, and the manual says so.
 On a large store, `--stat` shows 0 keys until the node's first count has ended, since that is how it prints a missing line.
+
+## A count in each table
+
+The scan took as long as the keys were many, which at 6 TB is hours, and `status` could show no figure. So the first option was built after all.
+
+Whether a key exists depends only on its head row, and that changes in two places, `Merge` and `Drop`. Each compares before with after. So copies, purges and folds
+needed no code of their own, which we had feared. The count is one row beside the table's, written with the checkpoint, and only from version 5: a node of version 4
+would change the table and leave the row.
+
+| for a table that has no such row | verdict |
+| --- | --- |
+| Count in the log, with a cursor | All replicas would agree at every entry, but the core would read every key. |
+| **Each replica counts a view of one checkpoint in the background, and adds the changes since** | Nothing is replicated. A restart begins that table again. |
+
+`DBSIZE` is still a `SCAN` on the wire, with a `COUNT` that no client can send. A leader that knows its count answers with it, and any other, or an older one, just scans.
+So it needed no gate. A table under spans does not know, since replicas fold at different times.
+
+The price is that a key past its deadline counts until it is marked, as in Redis. Every simulated run now compares each stored count with its table's rows.

@@ -17,6 +17,7 @@ import (
 
 // The parts of the machine's space.
 const (
+	countSpace     = 'c' // each table's count of its keys, which another region does not copy
 	deadlinesSpace = 'd' // each table's index of its deadlines, which another region does not copy
 	feedSpace      = 'f'
 	deletionsSpace = 'g'

@@ -147,6 +147,10 @@ func (r *Replica) startScan(c *Call) {
 	}
 	settling := r.ownCall(c.Deadline-r.Clock.Elapsed(), func(failed command.Response) { c.Reroute(c, failed.Error) })
 	r.settle(settling, past, func() {
+		if keys, known := r.regional.Table().Keys(); known && c.Number == command.CountOnly {
+			c.Done(r.answer(c.Request, scan.CountReply(r.cursorAfterShard(), keys), r.regional.Visible()))
+			return
+		}
 		if !r.scans.hasRoomFor(c.User) { // any number may have been settling together
 			c.Fail(errTooManyScans)
 			return
@@ -222,9 +226,13 @@ func (r *Replica) settleStep(c *Call, step *scan.Step, next func()) {
 	}
 }
 
-func (r *Replica) endStep(c *Call, step *scan.Step, bookmark scan.Bookmark) {
+func (r *Replica) cursorAfterShard() command.Cursor {
 	_, last := r.Cluster.Slots(r.shard)
-	next := command.NewCursor((last+1)%slot.Count, 0)
+	return command.NewCursor((last+1)%slot.Count, 0)
+}
+
+func (r *Replica) endStep(c *Call, step *scan.Step, bookmark scan.Bookmark) {
+	next := r.cursorAfterShard()
 	if bookmark.Place, bookmark.User = step.Next, c.User; bookmark.Place != "" {
 		next = command.NewCursor(c.Cursor.Slot(), r.scans.bookmarks.Advance(bookmark, r.region, r.Random))
 	}

@@ -167,6 +167,14 @@ func (s *Step) match(key []byte) {
 
 // Reply returns the command's reply.
 func (s *Step) Reply(next command.Cursor) []byte {
-	reply := resp.AppendBulkString(resp.AppendArray(nil, 2), strconv.FormatUint(uint64(next), 10))
-	return append(resp.AppendArray(reply, s.found), s.keys...)
+	return append(resp.AppendArray(startReply(next), s.found), s.keys...)
+}
+
+// CountReply returns the reply for command.CountOnly.
+func CountReply(next command.Cursor, keys int64) []byte {
+	return resp.AppendInteger(startReply(next), keys)
+}
+
+func startReply(next command.Cursor) []byte {
+	return resp.AppendBulkString(resp.AppendArray(nil, 2), strconv.FormatUint(uint64(next), 10))
 }

@@ -59,6 +59,10 @@ func parseScan(c *Command, words [][]byte) (err *Error) {
 	return nil
 }
 
+// CountOnly, as the Number of a SCAN at a shard's start, asks how many keys the shard has. The reply has that in place of the keys,
+// unless the shard does not know. It is then that of an ordinary step. No client can send it.
+const CountOnly = -1
+
 func checkPattern(pattern []byte) *Error {
 	if len(pattern) > MaxKeyBytes {
 		return Errorf(Invalid, "pattern is too large: %d bytes, and the limit is %d", len(pattern), MaxKeyBytes)

@@ -64,6 +64,8 @@ type Replica struct {
 	Voteless bool `json:"voteless,omitempty"`
 	// Spans is set while the replica takes in a long backlog that has been merged.
 	Spans Spans `json:"spans,omitzero"`
+	// Keys is how many the region's copy has, or nil if that is not known at present.
+	Keys *int64 `json:"keys,omitempty"`
 	// BacklogBytes is the size of the streams kept for regions that lack them.
 	BacklogBytes uint64 `json:"backlog_bytes"`
 	// ReservationsHeld counts those that await confirmation, and ReservationsKept the ids that are remembered after it.

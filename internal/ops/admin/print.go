@@ -15,7 +15,7 @@ import (
 // Print writes the overview for a person to read.
 func (o *Overview) Print(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tSHARDS\tLEADS REGIONAL\tLEADS STRONG\tBACKLOG\tSTORED\tMEMORY")
+	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tSHARDS\tLEADS REGIONAL\tLEADS STRONG\tBACKLOG\tKEYS\tSTORED\tMEMORY")
 	for _, answer := range o.Nodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", answer.Name, answer.Address, describe(answer))
 	}
@@ -53,7 +53,7 @@ func (o *Overview) Print(output io.Writer) error {
 func describe(answer Answer) string {
 	report := answer.Report
 	if report == nil {
-		return answer.absence() + "\t-\t-\t-\t-\t-\t-"
+		return answer.absence() + "\t-\t-\t-\t-\t-\t-\t-"
 	}
 	var regional, strong []int
 	var backlogBytes uint64
@@ -66,9 +66,13 @@ func describe(answer Answer) string {
 		}
 		backlogBytes += replica.BacklogBytes
 	}
-	return fmt.Sprintf("%s\t%d\t%s\t%s\t%d MiB\t%d MiB\t%d MiB",
+	keys := "-"
+	if count, known := report.Keys(); known {
+		keys = fmt.Sprint(count)
+	}
+	return fmt.Sprintf("%s\t%d\t%s\t%s\t%d MiB\t%s\t%d MiB\t%d MiB",
 		condition(report)+spanProgress(report.Replicas), len(report.Replicas), ranges(regional), ranges(strong),
-		backlogBytes>>20, report.Disk.StoredBytes>>20, report.ResidentBytes>>20)
+		backlogBytes>>20, keys, report.Disk.StoredBytes>>20, report.ResidentBytes>>20)
 }
 
 func condition(report *Report) string {

@@ -97,6 +97,17 @@ type Disk struct {
 // A disk that has been silent for this long is reported as hung.
 const worryingHangMilliseconds = 2000
 
+// Keys returns how many keys the node's replicas have. It is not known while any of them is being counted.
+func (r *Report) Keys() (keys int64, known bool) {
+	for _, replica := range r.Replicas {
+		if replica.Keys == nil {
+			return 0, false
+		}
+		keys += *replica.Keys
+	}
+	return keys, true
+}
+
 // DiskHung reports whether the disk has stopped answering.
 func (r *Report) DiskHung() bool { return r.Disk.HungMilliseconds >= worryingHangMilliseconds }
 

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,9 +50,11 @@ type nodeView struct {
 	ResidentBytes uint64  `json:"resident_bytes"`
 	FreeBytes     int64   `json:"free_bytes"`
 	StoredBytes   int64   `json:"stored_bytes"`
-	BacklogBytes  uint64  `json:"backlog_bytes"`
-	RegionalLeads int     `json:"regional_leads"`
-	StrongLeads   int     `json:"strong_leads"`
+	// LedKeys is those of the shards that the node leads in its region, so that the sum is the region's.
+	LedKeys       int64  `json:"led_keys"`
+	BacklogBytes  uint64 `json:"backlog_bytes"`
+	RegionalLeads int    `json:"regional_leads"`
+	StrongLeads   int    `json:"strong_leads"`
 }
 
 // traffic is one level's reads, or its writes, over the window.
@@ -129,6 +132,7 @@ func describeNode(answer admin.Answer) nodeView {
 		node.BacklogBytes += replica.BacklogBytes
 		if replica.Regional.Role == "leader" {
 			node.RegionalLeads++
+			node.LedKeys += *cmp.Or(replica.Keys, new(int64))
 		}
 		if replica.Strong.Role == "leader" {
 			node.StrongLeads++

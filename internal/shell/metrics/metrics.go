@@ -107,6 +107,9 @@ func (s scrape) disk(report admin.Report) {
 	s.gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(report.Disk.FreeBytes))
 	s.gauge("disk_size_bytes", "Size of the data folder's disk.", float64(report.Disk.TotalBytes))
 	s.gauge("disk_stored_bytes", "What the node's stores take of that disk.", float64(report.Disk.StoredBytes))
+	if keys, known := report.Keys(); known {
+		s.gauge("keys", "Keys in the shards that the node holds. It is missing while any of them is being counted.", float64(keys))
+	}
 	s.gauge("disk_sublevels", "The newest files of the state that wait for a merge. Past 40, merging is behind.",
 		float64(report.Disk.Sublevels))
 	s.gauge("disk_unwritten_bytes", "Writes that are queued and not yet durable.", float64(report.Disk.UnwrittenBytes))

@@ -10,8 +10,8 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// This file counts the region's keys, for DBSIZE and INFO. No table keeps a count, so it takes a whole SCAN.
-// The steps of that read the disk outside the core, each for a bounded time, and take turns with other scans.
+// This file counts the region's keys, for DBSIZE and INFO. It asks each shard's leader in turn. One that does not know,
+// as just after an upgrade or a long cut, is scanned instead.
 
 const (
 	// After a count for INFO, a node rests for restFactor times as long as that took, and at least leastRest.
@@ -57,7 +57,7 @@ func (c *connection) dbsize([][]byte) ([]byte, *command.Error) {
 	return resp.AppendInteger(nil, keys), c.user.CheckScan(everyKey)
 }
 
-// countKeys scans the region. Each step has the level, past, user and CallerGone of asker.
+// countKeys goes through the region. Each step has the level, past, user and CallerGone of asker.
 func (s *Server) countKeys(asker command.Request) (int64, *command.Error) {
 	var counter keyCounter
 	for cursor := "0"; ; {
@@ -66,6 +66,7 @@ func (s *Server) countKeys(asker command.Request) (int64, *command.Error) {
 		if err != nil {
 			return 0, err
 		}
+		counter.keys += reply.Elements[1].Integer
 		counter.add(step.Cursor.Slot(), reply.Elements[1].Elements)
 		cursor = string(reply.Elements[0].Bytes)
 		if cursor == "0" {
@@ -78,6 +79,9 @@ func (s *Server) countKeys(asker command.Request) (int64, *command.Error) {
 func (s *Server) scanStep(step *command.Request, cursor string) (resp.Value, *command.Error) {
 	if err := parseOwn(step, "SCAN", cursor, "COUNT", "10000"); err != nil {
 		return resp.Value{}, err
+	}
+	if step.Cursor.Bookmark() == 0 {
+		step.Number = command.CountOnly
 	}
 	response := s.ask(*step)
 	if response.Error != nil {

@@ -48,6 +48,7 @@ type Cache struct {
 	lastOwner arena.Owner
 	cold      []*Table // those not yet read whole
 	listing   []*Table // those whose lists of heavy keys are not
+	counting  []*Table // those whose keys are not yet counted
 	warming   bool     // a page of one of those is being read
 	waits     int
 	fetched   int
@@ -111,6 +112,7 @@ func (c *Cache) forget(table *Table) {
 		c.release(record)
 	}
 	table.dropExcerpts()
+	table.stopCounting()
 	c.cold = without(c.cold, table)
 	c.listing = without(c.listing, table)
 	delete(c.tables, table.owner)

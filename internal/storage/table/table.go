@@ -36,6 +36,7 @@ type Table struct {
 
 	folding   folding
 	vacancies vacancies
+	count     keyCount
 
 	// Most keys are packed in the cache's arena, and unpacked into working to be used.
 	working *Record
@@ -107,6 +108,7 @@ func (t *Table) Waits() int { return t.cache.waits }
 func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	t.writeLateRows()
 	t.scores.checkpoint(t.write)
+	t.checkpointCount()
 	batch.Take(&t.changes)
 	t.begun++
 	t.pinned = 0

@@ -51,6 +51,7 @@ func (t *trial) open(store *memory.Store) {
 		t.table.Close()
 	}
 	t.table = table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, t.cache)
+	t.table.CountKeys(disk.Space{Reader: store, Prefix: []byte("c")})
 	t.current, t.handOver = t.durable.clone(), nil
 }
 
@@ -170,7 +171,32 @@ func (t *trial) compareKeys(key, other string) {
 	}
 }
 
+// restart sometimes leaves the table as an earlier release would have, with no count of its keys.
+func (t *trial) restart() {
+	image := t.store.Image(0)
+	if t.random.IntN(2) == 0 {
+		batch := new(disk.Batch)
+		batch.Delete([]byte("c"))
+		image.Write(batch, nil)
+		image.Sync(1)
+	}
+	t.open(image)
+}
+
+func (t *trial) compareCount() {
+	var want int64
+	for _, cells := range t.current {
+		if slices.ContainsFunc(slices.Collect(maps.Values(cells)), cell.Cell.Live) {
+			want++
+		}
+	}
+	if got, known := t.table.Keys(); known && got != want {
+		t.Fatalf("the table counts %d keys, and has %d", got, want)
+	}
+}
+
 func (t *trial) step() {
+	t.compareCount()
 	key := keys[t.random.IntN(len(keys))]
 	switch choice := t.random.IntN(100); {
 	case choice < 35:
@@ -184,7 +210,7 @@ func (t *trial) step() {
 	case choice < 75:
 		t.cache.Warm(t.store)
 	case choice < 77:
-		t.open(t.store.Image(0))
+		t.restart()
 	case choice < 81:
 		t.table.Expect(t.store, []byte(key))
 	case choice < 88:

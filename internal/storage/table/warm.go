@@ -30,6 +30,9 @@ func (c *Cache) Warm(store disk.Store) (working bool) {
 			c.cold[index].learnNames(store)
 		}
 	}
+	if !c.warming {
+		c.countSome(store)
+	}
 	return c.warming
 }
 

@@ -48,7 +48,7 @@ function draw() {
   const wanted = ({ name }) => exact ? name === filter.value : name.includes(filter.value);
   for (const [region, card] of cards) {
     const here = nodes.filter((node) => node.region === region);
-    find("small", card).textContent = `${count(sum(here, "rate"))} requests/s · ${bytes(sum(here, "stored_bytes"))} stored · ${bytes(sum(here, "backlog_bytes"))} of backlog`;
+    find("small", card).textContent = `${count(sum(here, "rate"))} requests/s · ${count(sum(here, "led_keys"))} keys · ${bytes(sum(here, "stored_bytes"))} stored · ${bytes(sum(here, "backlog_bytes"))} of backlog`;
     find(".squares", card).replaceChildren(...here.map(square));
     find("tbody", card).replaceChildren(...here.filter(wanted).sort((a, b) => rank(a) - rank(b)).map(row));
   }
