@@ -7,8 +7,6 @@
 - Only a snapshot's source kept more log. If that was not the leader, the receiver finished, found the leader's log gone, and began again.
 - A move took one shard at a time, and every copy had one page in flight. Between regions that is 1 MiB a round trip.
 
-All that follows is behind `Limits.LargeRepairs`, except the sweep and the backups.
-
 ## An hour's absence
 
 | option | verdict |
@@ -56,7 +54,7 @@ The source checks a file's blocks before it completes it, which reads each twice
 
 We first dropped the files when the receiver took a new ID. But a source's restart leaves a group of three that is being refilled with one voter, and the recovery gives the receiver a new ID.
 On real processes, with 165 MiB and the source killed half way, 261 MiB were copied in all; with the files kept, 189. With the receiver killed half way, its next process copied 86 MiB as files, or 89 as rows.
-This has its own switch, `Limits.FileSnapshots`. The simulator's store has no files, so only the store's tests and real processes reach it.
+The simulator's store has no files, so only the store's tests and real processes reach it.
 
 ## The window
 
@@ -82,6 +80,27 @@ A node that had missed 100,000 writes of 4 KiB in two shards was ready in 7.7 s,
 The window between regions has been timed only in tests, where 300 pages take under 75 round trips.
 
 On a crowded machine, with 380 MiB of 4 KiB values in sorted runs, files came at 111 and 96 MiB/s, and rows at 96 and 170. That is too short and too noisy to rank them, and their CPU was not compared.
+
+## Making it no slower, and turning it on
+
+We changed two things together, so there is no figure for either alone.
+
+- **A source read each file twice,** and sent nothing during the second pass. A part is now whole blocks, checked in the read that sends them.
+- **The pace** was the larger fault. A third of the trips are late from the download's own writes, and on a shared disk most are, so it sat on its floor with no client
+  at all. To raise the floor to the old 6 × 64 MiB/s would have left a slow disk no relief. So a delay counts only while the source's log grows, and a refill tolerates more
+  of it the slower it goes: one rule, which settles at 256 MiB/s for 8 ms.
+
+These are seconds until an emptied node with 650 MiB was ready, in alternating runs on a 32-core EPYC machine whose host was crowded: its processors waited about as long as they ran.
+
+| | with no load | beside 30,000 requests a second |
+| --- | --- | --- |
+| rows, one page at a time | 4.2, 2.2, 3.8 | 4.8, 10.6, 9.2 |
+| files, six turns | 3.2, 1.7, 2.9 | 7.4, 3.8, and a run whose generator started too late |
+
+**Files carry garbage.** A tester found deleted values on a replaced node after `erase_within`, with no warning: the runs had them, and the node dated its own garbage from its first start.
+A round after every copy would not have said when it was due. So the last row of a copy has the age of the source's garbage, and the receiver takes that on.
+
+Many scripts of the simulator use pages of a few hundred bytes to make a copy last, which a window undoes. They run with `WindowBytes` at zero, as a node whose allowance is spent does. Random seeds have windows.
 
 ## The sweep of a whole table
 

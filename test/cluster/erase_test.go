@@ -11,7 +11,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/harness/dev/devtest"
-	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 // filesWith searches all of a local cluster's folder.
@@ -27,7 +26,6 @@ func filesWith(dir, text string) (paths []string) {
 
 // The values are random, so that compression cannot hide them from the search.
 func TestEraseLeavesADeletedValueInNoFileOfAnyNode(t *testing.T) {
-	t.Setenv(host.EraseVariable, "1")
 	cluster := devtest.Start(t, dev.Options{Lanes: 2})
 	nodes, err := cluster.Nodes()
 	must(t, err)

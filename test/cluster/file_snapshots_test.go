@@ -8,15 +8,10 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/ops/admin"
-	"github.com/quayside/tidemark/internal/shell/host"
 )
 
-// It cannot be parallel, since the nodes inherit the variables.
 func TestAnEmptyNodeIsRefilledWithItsPeersFiles(t *testing.T) {
 	const keys = 60
-	for _, variable := range []string{host.LargeRepairsVariable, host.FileSnapshotsVariable} {
-		t.Setenv(variable, "1")
-	}
 	dir := t.TempDir()
 	cluster := startDev(t, dir, 3)
 	empty, peer := cluster.nodes()[0], cluster.nodes()[1]

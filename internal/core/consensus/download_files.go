@@ -39,7 +39,7 @@ const keptFilesLife = time.Minute
 // takesFiles is not settled while an empty store, which converts as the node starts, may be about to take them.
 func (g *Group) takesFiles() (takes, settled bool) {
 	const emptyConversion = time.Second
-	if !g.FileSnapshots || !g.repairsInLarge() {
+	if !g.repairsInLarge() {
 		return false, true
 	}
 	view := g.State.Freeze()

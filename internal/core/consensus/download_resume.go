@@ -61,7 +61,7 @@ func (g *Group) moveBookmark(d *download) {
 
 // findBookmark returns that of a download which the last process left, if it may be resumed.
 func (g *Group) findBookmark() (b bookmark, found bool) {
-	if !g.LargeRepairs || g.damaged() {
+	if g.damaged() {
 		return b, false
 	}
 	row, found := g.State.Get(g.bookmarkKey())

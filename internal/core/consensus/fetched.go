@@ -34,7 +34,7 @@ func (r *fetchedReplay) lively(now time.Duration) bool {
 // appliedBeforeFetch returns how far the log must be applied before more is fetched. A member that is needed gets its vote as soon as it can.
 func (g *Group) appliedBeforeFetch() uint64 {
 	fetched := g.member.rejoin.fetched
-	if !g.LargeRepairs || !g.reaches(fetched) {
+	if !g.reaches(fetched) {
 		return 0
 	}
 	if g.spared() {

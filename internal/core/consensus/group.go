@@ -123,8 +123,6 @@ type Host struct {
 	ChunkBytes         int // of entries or rows in one message
 	CheckpointInterval time.Duration
 	// These are as in node.Limits.
-	LargeRepairs    bool
-	FileSnapshots   bool
 	ArchiveBytes    int64
 	DownloadsAtOnce int
 

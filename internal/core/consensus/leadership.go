@@ -279,7 +279,7 @@ func (g *Group) lastWroteSlowly(member topology.NodeID) bool {
 // slow, so do the regions that have nothing to catch up on. A regional log's members all share that work, whoever leads.
 // They do not share one machine's refill.
 func (g *Group) busyCatchingUp(member topology.NodeID) bool {
-	shared := g.regional() && (!g.LargeRepairs || g.Peers.CatchingUp(g.self))
+	shared := g.regional() && g.Peers.CatchingUp(g.self)
 	return (!shared && g.Peers.CatchingUp(member)) || g.hasMuchToApply(member)
 }
 

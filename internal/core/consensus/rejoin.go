@@ -64,7 +64,7 @@ func (g *Group) adrift() bool {
 func (g *Group) tickRejoin() {
 	r := &g.member.rejoin
 	r.finished = r.finished || g.member.raft != nil && g.majorityOfVoters(g.sawSwapEnd)
-	mayWait := g.LargeRepairs && g.copying() // for a turn, which depends on the others' answers
+	mayWait := g.copying() // for a turn, which depends on the others' answers
 	if r.finished && !g.adrift() && !g.exhausted() && !mayWait {
 		clear(r.answers)
 		return

@@ -133,12 +133,7 @@ func (g *Group) startDownload(from topology.NodeID, term uint64) (started bool) 
 	return true
 }
 
-func (g *Group) newPace() downloadPace {
-	if g.LargeRepairs {
-		return downloadPace{rate: &g.Disk.downloadRate}
-	}
-	return downloadPace{rate: new(downloadRate)}
-}
+func (g *Group) newPace() downloadPace { return downloadPace{rate: &g.Disk.downloadRate} }
 
 func (g *Group) askerOf(source topology.NodeID) func(transfer.Request) {
 	return func(request transfer.Request) { g.send(source, pageRequestMessage, request.Encode) }
@@ -148,8 +143,8 @@ func (h *Host) tripTo(source topology.NodeID) func() time.Duration {
 	return func() time.Duration { return h.Peers.RoundTrip(source) }
 }
 
-// repairsInLarge reports whether every member knows of windows and archives.
-func (h *Host) repairsInLarge() bool { return h.LargeRepairs && h.Peers.Version() >= version.Fifth }
+// repairsInLarge reports whether every member knows of windows, archives and copies of files.
+func (h *Host) repairsInLarge() bool { return h.Peers.Version() >= version.Fifth }
 
 // Widen gives a copy a window, if its source can be trusted to know of those.
 func (h *Host) Widen(pull *transfer.Pull, source topology.NodeID) {
@@ -205,7 +200,7 @@ func (g *Group) abandonDownload() {
 	}
 	g.download = nil
 	g.downloadTurn.giveUp()
-	if d.wrote || !g.LargeRepairs {
+	if d.wrote {
 		g.discard(g.generation(g.log.Generation() + 1))
 	}
 }
@@ -240,7 +235,7 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 		return
 	}
 	turnsLong := !d.long && d.bytes > uint64(chunksWithoutTurn*g.ChunkBytes) && len(page.Next) > 0
-	if g.LargeRepairs && turnsLong && !g.takeTurn(d) {
+	if turnsLong && !g.takeTurn(d) {
 		return
 	}
 	if d.stagedPages++; d.staged == nil {
@@ -274,7 +269,7 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 		d.pull.ContinueAt(d.next)
 	}
 	// One that may yet have to wait for a turn writes nothing. To delete that would cost a merge of all that came later.
-	mayWait := g.LargeRepairs && !d.long && d.whole == nil && d.stagedPages < mostStagedPages
+	mayWait := !d.long && d.whole == nil && d.stagedPages < mostStagedPages
 	if !d.writing && d.worthWriting() && !mayWait {
 		g.writeStaged(d)
 	}

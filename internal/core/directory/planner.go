@@ -168,19 +168,12 @@ func (d *Directory) plan(register Register) {
 	p.offering = true
 	d.Change(func(next *topology.Map) error {
 		judged, finished := d.judgeNodes(next), d.finishMoves(next)
-		if placement.ImproveBy(next, d.movesAtOnce()) || judged || finished {
+		if placement.ImproveBy(next, d.DownloadsAtOnce) || judged || finished {
 			return nil
 		}
 		p.settled = d.layout.Version
 		return errNothingToDo
 	}, func(error) { p.offering = false })
-}
-
-func (d *Directory) movesAtOnce() int {
-	if d.LargeRepairs {
-		return d.DownloadsAtOnce
-	}
-	return 1
 }
 
 // judgeNodes calls a node dead when most of its region says so, and alive again when most of the living do.

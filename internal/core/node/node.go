@@ -116,15 +116,7 @@ type Limits struct {
 	// their checkouts. It acts only in regions of five machines or more, where it lengthens a write. It is off until someone who
 	// did not write it has tried it on real processes. Nodes may differ in it. See journal/in-sync-sets.md.
 	InSyncSets bool
-	// LargeRepairs is for shards of many gigabytes. Copies keep a window in flight, take turns, share one pace and outlive a restart,
-	// a node takes several replicas at once, and a long absence is made up from archived logs. It has held through faults
-	// on real processes, but is off because it makes small refills slower. Turn it on once it does not. See journal/large-repairs.md.
-	LargeRepairs bool
-	// FileSnapshots has a snapshot between two stores of sorted runs go as their files, which takes less work and outlives a restart
-	// of its source. It needs LargeRepairs, and is off until someone who did not write it has tried it on real processes.
-	// See journal/large-repairs.md.
-	FileSnapshots bool
-	// ArchiveBytes bounds the archives, for all the node's logs together.
+	// ArchiveBytes bounds the archived logs that catch up a member which was long away, for all the node's logs together.
 	ArchiveBytes int64
 	// DownloadsAtOnce bounds a node's long snapshots, and its moves. Each has one reader at its source and one writer here.
 	DownloadsAtOnce int

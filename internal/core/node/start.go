@@ -67,7 +67,7 @@ func New(config Config, now Time) (*Node, error) {
 // what this one does. So it is given as long as that would take at a refill's slowest, within bounds.
 func (c *Config) deadAfter() time.Duration {
 	const slowestBytesPerSecond, longest = 64 << 20, 90 * time.Minute
-	if !c.Limits.LargeRepairs || c.StoredBytes == nil {
+	if c.StoredBytes == nil {
 		return c.Limits.DeadAfter
 	}
 	copying := time.Duration(c.StoredBytes()/slowestBytesPerSecond) * time.Second
@@ -123,10 +123,9 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 			Mementos: all.mementos, SaveMemento: all.saveMemento, LogLost: config.LogLost, LocalDisk: config.LocalDisk,
 			LiftStrike: n.liftStrike, CopyStores: n.copyStores, AskRemoved: n.askRemoved,
 			LogBytes: limits.LogBytes, ChunkBytes: limits.ChunkBytes, CheckpointInterval: limits.CheckpointInterval,
-			Braids:        limits.Braids,
-			InSyncSets:    limits.InSyncSets,
-			FileSnapshots: limits.FileSnapshots,
-			LargeRepairs:  limits.LargeRepairs, ArchiveBytes: limits.ArchiveBytes, DownloadsAtOnce: limits.DownloadsAtOnce,
+			Braids:       limits.Braids,
+			InSyncSets:   limits.InSyncSets,
+			ArchiveBytes: limits.ArchiveBytes, DownloadsAtOnce: limits.DownloadsAtOnce,
 		},
 		Cluster: own.Map, Frontier: frontier.New(own.Map, others, own.Clock), Cache: n.newCache(random),
 		SpanWrites: limits.SpanWrites, LeapWrites: limits.LeapWrites, SpanBytes: limits.SpanBytes,

@@ -18,7 +18,6 @@ func withLargeShards(shards int) func(*Shape) {
 	return func(shape *Shape) {
 		sized(3, shards)(shape)
 		limits := &shape.Limits
-		limits.LargeRepairs = true
 		limits.DownloadsAtOnce = 2
 		limits.ChunkBytes = 500
 		limits.LogBytes = 8 << 10

@@ -165,7 +165,6 @@ func (s *Shape) drawSpans(random *rand.Rand, always bool) {
 
 // drawLargeRepairs has snapshots take many pages, and logs outgrow their bound long before they outweigh their state.
 func (s *Shape) drawLargeRepairs(random *rand.Rand) {
-	s.Limits.LargeRepairs = true
 	s.Limits.DownloadsAtOnce = pick(random, 1, 1, 2, 4)
 	shrink(random, 0.8, &s.Limits.ChunkBytes, 100, 400)
 	shrink(random, 0.8, &s.Limits.LogBytes, 256, 2<<10)

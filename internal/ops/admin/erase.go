@@ -14,7 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/status"
 )
 
-// Erasure is how far a node has erased deleted values from its files. It is zero if the node does not erase.
+// Erasure is how far a node has erased deleted values from its files. It is zero for a node of an earlier release.
 type Erasure struct {
 	// Through is a time before which nothing that was deleted is left, or zero if no round has ended.
 	Through time.Time `json:"through,omitzero"`
@@ -100,7 +100,7 @@ func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error)
 	case report == nil:
 		return "the node to answer", nil
 	case report.Erasure.Deadline.IsZero():
-		return "", fmt.Errorf("%s does not erase; it must run this release, with TIDEMARK_ERASE=1", answer.Name)
+		return "", fmt.Errorf("%s does not erase; it must run this release", answer.Name)
 	case report.MapVersion < e.mapVersion:
 		return "the latest shard map", nil
 	case undone || !order.StartedAt.Equal(report.StartedAt):

@@ -17,12 +17,6 @@ import (
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
-// EraseVariable, if it is 1, has a node erase deleted values from its files, in rounds and when it is told to.
-//
-// Without it they can stay readable for ever. It rewrites every file of both stores, and is off because its automatic
-// rounds have had only nine minutes of testing under faults. Turn it on for all once they have held for longer. See journal/erasure.md.
-const EraseVariable = "TIDEMARK_ERASE"
-
 const (
 	defaultEraseWithin = 24 * time.Hour
 	// erasedFile is in the stores' folder, so that it goes back with them.
@@ -31,10 +25,7 @@ const (
 	eraseRetry        = 10 * time.Second
 )
 
-var (
-	errErasureOff = errors.New("this node does not erase; start it with " + EraseVariable + "=1")
-	errDisturbed  = errors.New("a replica was refilled or moved here meanwhile")
-)
+var errDisturbed = errors.New("a replica was refilled or moved here meanwhile")
 
 // erasureRecord is what a node remembers of its rounds.
 type erasureRecord struct {
@@ -71,11 +62,7 @@ type eraser struct {
 	stopPaced context.CancelFunc
 }
 
-// newEraser returns nil if erasure is off.
 func (h *host) newEraser() *eraser {
-	if os.Getenv(EraseVariable) != "1" {
-		return nil
-	}
 	e := &eraser{host: h, bound: cmp.Or(h.Config.EraseWithin, defaultEraseWithin), stopPaced: func() {}}
 	text, err := os.ReadFile(h.inStores(erasedFile))
 	if err != nil || json.Unmarshal(text, &e.record) != nil {
@@ -84,21 +71,15 @@ func (h *host) newEraser() *eraser {
 	return e
 }
 
-// GarbageAge implements runs.GarbageKeeper. It may be called on nil.
+// GarbageAge implements runs.GarbageKeeper.
 func (e *eraser) GarbageAge() time.Duration {
-	if e == nil {
-		return 0
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return time.Since(e.record.Since)
 }
 
-// InheritGarbage implements runs.GarbageKeeper. It may be called on nil.
+// InheritGarbage implements runs.GarbageKeeper.
 func (e *eraser) InheritGarbage(age time.Duration) {
-	if e == nil {
-		return
-	}
 	since := time.Now().Add(-age)
 	e.mutex.Lock()
 	if since.Before(e.reach) {
@@ -126,11 +107,7 @@ func (e *eraser) save() {
 	}
 }
 
-// describe may be called on nil.
 func (e *eraser) describe() (report admin.Erasure) {
-	if e == nil {
-		return report
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	report = e.report
@@ -142,11 +119,8 @@ func (e *eraser) describe() (report admin.Erasure) {
 	return report
 }
 
-// order answers TIDEMARK ERASE. It may be called on nil.
+// order answers TIDEMARK ERASE.
 func (e *eraser) order() (string, error) {
-	if e == nil {
-		return "", errErasureOff
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.ordered = true
@@ -155,11 +129,11 @@ func (e *eraser) order() (string, error) {
 }
 
 func (e *eraser) run(ctx context.Context) {
-	if e != nil && e.describe().Through.IsZero() {
+	if e.describe().Through.IsZero() {
 		e.save()
 	}
 	chance := rand.Float64()
-	for ; e != nil && ctx.Err() == nil; time.Sleep(eraseStepInterval) {
+	for ; ctx.Err() == nil; time.Sleep(eraseStepInterval) {
 		round, stop := context.WithCancel(ctx)
 		began := time.Now()
 		if due, ordered := e.begin(began, chance, stop); due {

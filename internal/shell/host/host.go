@@ -131,7 +131,7 @@ type host struct {
 
 	memento   *memento.Memento // nil if the node does without
 	backups   *service.Service
-	eraser    *eraser // nil if erasure is off
+	eraser    *eraser
 	endpoint  *transport.Endpoint
 	log       *logstore.Store
 	state     *runs.Store

@@ -1,16 +1,6 @@
 package host
 
-import (
-	"os"
-
-	"github.com/quayside/tidemark/internal/core/node"
-)
-
-// LargeRepairsVariable names the environment variable that turns on node.Limits.LargeRepairs, if it is 1.
-const LargeRepairsVariable = "TIDEMARK_LARGE_REPAIRS"
-
-// FileSnapshotsVariable does the same for node.Limits.FileSnapshots.
-const FileSnapshotsVariable = "TIDEMARK_FILE_SNAPSHOTS"
+import "github.com/quayside/tidemark/internal/core/node"
 
 // archiveShare is the part of the disk that the logs' archives may take.
 // Of 4 TB that is seven hours of the writes that a machine sees at 2 million requests a second.
@@ -18,8 +8,6 @@ const archiveShare = 20
 
 // sizeRepairs fits the limits to the disk, and returns node.Config.StoredBytes. An operator's dead_after is kept as it is.
 func (h *host) sizeRepairs(limits *node.Limits) (storedBytes func() int64) {
-	limits.LargeRepairs = os.Getenv(LargeRepairsVariable) == "1"
-	limits.FileSnapshots = os.Getenv(FileSnapshotsVariable) == "1"
 	limits.ArchiveBytes = h.measureDisk().totalBytes / archiveShare
 	if h.Config.DeadAfter != 0 {
 		return nil

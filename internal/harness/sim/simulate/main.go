@@ -44,9 +44,9 @@ var (
 	// --spans puts every fault at a step of a span, which other seeds do only by luck. It is off so that most seeds try
 	// faults at any moment. Turn it on after a change to streams or recovery. See journal/spans.md.
 	spans = flag.Bool("spans", false, "aim each fault at a step of the merged spans that heal a cut")
-	// --large-repairs tries node.Limits.LargeRepairs, and is off for as long as that is. Turn it on after a change to
-	// snapshots or rejoining. See journal/large-repairs.md.
-	largeRepairs = flag.Bool("large-repairs", false, "repair as for large shards: with windows, turns and archived logs")
+	// --large-repairs reaches turns and archives in most seeds, which others do only by luck. It is off so that most seeds have
+	// small shards. Turn it on after a change to snapshots or rejoining. See journal/large-repairs.md.
+	largeRepairs = flag.Bool("large-repairs", false, "make small shards count as large, so that snapshots take turns and logs are archived")
 	// --in-sync-sets tries node.Limits.InSyncSets, and is off for as long as that is. Turn it on after a change to
 	// commits, reads or recovery. See journal/in-sync-sets.md.
 	inSyncSets = flag.Bool("in-sync-sets", false, "keep in-sync sets in regions of five or six, and often take two of a shard's machines at once")
