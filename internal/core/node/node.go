@@ -120,6 +120,9 @@ type Limits struct {
 	ArchiveBytes int64
 	// DownloadsAtOnce bounds a node's long snapshots, and its moves. Each has one reader at its source and one writer here.
 	DownloadsAtOnce int
+	// WindowBytes bounds the pages that the node has sent unasked, for all its copies together. They share their
+	// connections with heartbeats, and a connection drops frames once 32 MiB wait.
+	WindowBytes int64
 }
 
 // DefaultLimits suits a machine with 2 GiB to spare.
@@ -141,6 +144,7 @@ func DefaultLimits() Limits {
 		TombstoneGrace:     5 * time.Second,
 		ArchiveBytes:       1 << 30,
 		DownloadsAtOnce:    6,
+		WindowBytes:        16 << 20,
 	}
 }
 

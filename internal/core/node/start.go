@@ -79,6 +79,7 @@ func newShared(config Config, layout *topology.Map, now Time) *shared {
 		config: config, deal: dealShards(config.Lanes, layout, config.Self), mementos: bytes.Clone(config.Mementos),
 		replicas: make([]replicaPointer, len(layout.Shards)),
 	}
+	all.disk.Allowance.MostBytes = config.Limits.WindowBytes
 	all.orders.Store(newOrders())
 	lanes := make([]peers.Lane, config.Lanes)
 	for index := range lanes {

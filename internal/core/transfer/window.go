@@ -11,15 +11,16 @@ import (
 const (
 	// mostAhead bounds the pages of one copy that have been sent unasked, and so what its receiver holds.
 	mostAhead = 16
-	// mostBytesAhead bounds those of all the copies from one node. Pages share their connections with heartbeats,
-	// and a connection drops frames once twice this much waits.
-	mostBytesAhead = 16 << 20
 	// tolerableQueue is how much longer than at its best a round trip may take, or an eighth of it if that is more.
 	tolerableQueue = 2 * time.Millisecond
 )
 
 // Allowance counts the bytes that a node has sent unasked, and has yet to be asked for. Any lane may use it.
-type Allowance struct{ usedBytes atomic.Int64 }
+type Allowance struct {
+	// MostBytes bounds them. It must not change once the allowance is in use.
+	MostBytes int64
+	usedBytes atomic.Int64
+}
 
 // sentAhead is the source's side of a window.
 type sentAhead struct {
@@ -47,7 +48,7 @@ func (a *sentAhead) note(request Request) (onItsWay bool) {
 
 // admit reports whether a page may be sent unasked, and if so counts it as sent.
 func (a *sentAhead) admit(page *Page) bool {
-	if a.allowance == nil || len(a.pages) >= a.most || a.allowance.usedBytes.Load() >= mostBytesAhead {
+	if a.allowance == nil || len(a.pages) >= a.most || a.allowance.usedBytes.Load() >= a.allowance.MostBytes {
 		return false
 	}
 	a.allowance.usedBytes.Add(int64(len(page.Rows)))

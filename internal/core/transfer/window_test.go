@@ -46,7 +46,7 @@ func newLink(delays func() []time.Duration) *link {
 		put(l.store, fmt.Sprintf("b%03d", number))
 	}
 	l.source = transfer.Source{
-		Clock: &l.clock, Store: l.store, PageBytes: 1, Allowance: new(transfer.Allowance), Send: l.sendPage,
+		Clock: &l.clock, Store: l.store, PageBytes: 1, Allowance: &transfer.Allowance{MostBytes: 16 << 20}, Send: l.sendPage,
 		Freeze: func(ready func(transfer.Frozen)) { ready(transfer.Frozen{View: l.store.Freeze(), Prefix: []byte("b")}) },
 	}
 	l.pull = transfer.Start(1, &l.clock, l.sendRequest)

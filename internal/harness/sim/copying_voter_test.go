@@ -12,6 +12,7 @@ import (
 // slowCopies makes a snapshot's page hold one of the keys that fill writes.
 func slowCopies(shape *Shape) {
 	shape.Limits.ChunkBytes, shape.Limits.LogBytes, shape.Limits.CheckpointInterval = 250, 1000, 100*time.Millisecond
+	shape.Limits.ArchiveBytes = 0 // or a member that falls behind would need no snapshot
 	shape.FlushDelay, shape.SyncTime = 0, time.Millisecond
 }
 

@@ -592,6 +592,7 @@ func TestAShardDoesNotMoveOntoAnExhaustedDisk(t *testing.T) {
 	stageWith(t, 2, func(shape *Shape) {
 		withASpare(shape)
 		shape.Limits.CheckpointInterval = time.Second
+		shape.Limits.ChunkBytes = 32 << 10 // a copy writes nothing until it has had 16
 	}, func(s scene) {
 		leaver, newcomer := s.in(us)[2], s.in(us)[3]
 		s.visitAt(leaver).setsPhotos(causal, manyPhotos, 80) // several pages

@@ -17,6 +17,7 @@ import (
 func withLargeShards(shards int) func(*Shape) {
 	return func(shape *Shape) {
 		sized(3, shards)(shape)
+		shape.Windows = true
 		limits := &shape.Limits
 		limits.DownloadsAtOnce = 2
 		limits.ChunkBytes = 500

@@ -76,6 +76,9 @@ func stageAlone(t *testing.T, seeds uint64, adjust func(*Shape), script func(sce
 			// in-sync sets, and those then fail for want of a stopped shard. See journal/in-sync-sets.md.
 			shape.InSyncSets = os.Getenv("IN_SYNC") != ""
 			adjust(&shape)
+			if shape.Limits.ChunkBytes < node.DefaultLimits().ChunkBytes && !shape.Windows {
+				shape.Limits.WindowBytes = 0
+			}
 			result := newRun(seed, options, shape).play(func(r *run) { script(scene{r}) })
 			fmt.Fprintf(t.Output(), "%v simulated, digest %016x\n", result.Simulated.Round(time.Second), result.Digest)
 			for _, failure := range result.Failures {

@@ -27,6 +27,8 @@ type Shape struct {
 	LeastLanes, MostLanes int
 	// SpreadLeaders and InSyncSets override those of Limits, which scripts often replace as a whole.
 	SpreadLeaders, InSyncSets bool
+	// Windows keeps them in a script with small pages. Others shrink those so that a copy takes many round trips.
+	Windows bool
 	// LocalDisks is as in world.Config.
 	LocalDisks float64
 
