@@ -64,9 +64,23 @@ func (b *backupRun) restore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("restored in %.1f s: %.0f MiB/s, %.0f cells/s\n", seconds, b.mebibytes/seconds, float64(b.cells)/seconds)
+	cpuSeconds, writtenMiB := b.spent(ctx)
+	fmt.Printf("restored in %.1f s: %.0f MiB/s, %.0f cells/s; the nodes took %.1f cores, and wrote %.0f MiB/s\n",
+		seconds, b.mebibytes/seconds, float64(b.cells)/seconds, cpuSeconds/seconds, writtenMiB/seconds)
 	_, err = b.offer(ctx, "--rate 5000 --zipf 0 --warm-up 0s --duration 2s")
 	return err
+}
+
+// spent is of all the nodes since they started.
+func (b *backupRun) spent(ctx context.Context) (cpuSeconds, writtenMiB float64) {
+	nodes, _ := b.cluster.Nodes() // the restore has just used the list
+	for _, node := range nodes {
+		if sample := sampleNode(ctx, node); sample.Report != nil {
+			cpuSeconds += sample.CPUSeconds
+			writtenMiB += float64(sample.writtenBytes) / mebibyte
+		}
+	}
+	return cpuSeconds, writtenMiB
 }
 
 func (b *backupRun) time(ctx context.Context, verb string) (seconds float64, _ error) {

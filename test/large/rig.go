@@ -36,6 +36,7 @@ type rig struct {
 	cluster *dev.Cluster
 
 	shards    int
+	lanes     int
 	dataFlags string
 }
 
@@ -46,6 +47,7 @@ func (r *rig) addFlags(flags *pflag.FlagSet, items int, subjectCores, otherCores
 	flags.StringVar(&r.subjectCores, "cores", subjectCores, "the processors of "+subject+", as taskset names them")
 	flags.StringVar(&r.otherCores, "other-cores", otherCores, "those of all other processes")
 	flags.StringVar(&r.dataFlags, "data", "", "more `flags` for tidemark bench that shape the data")
+	flags.IntVar(&r.lanes, "lanes", 0, "each node's lanes (default by its share of the cores)")
 	flags.StringVar(&r.keep, "keep", "", "keep the cluster in this `folder`, so that it is loaded only once")
 	flags.StringVar(&r.profiles, "profiles", "", "save CPU profiles of "+subject+" in this `folder`")
 }
@@ -87,7 +89,7 @@ func (r *rig) run(ctx context.Context, nodesPerRegion int, measure func(context.
 	if err != nil {
 		return err
 	}
-	options := dev.Options{Binary: r.path("launcher"), Dir: r.path("data"), NodesPerRegion: nodesPerRegion, Port: r.port, Shards: r.shards}
+	options := dev.Options{Binary: r.path("launcher"), Dir: r.path("data"), NodesPerRegion: nodesPerRegion, Port: r.port, Shards: r.shards, Lanes: r.lanes}
 	r.cluster, err = dev.Start(ctx, options)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quayside/tidemark/internal/harness/bench/report"
+	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
@@ -171,10 +172,10 @@ func (s *serving) try(ctx context.Context, rate int, readDelay time.Duration) er
 		return err
 	})
 	sleep(ctx, time.Until(start.Add(s.warmUp)))
-	before := s.sample(ctx)
+	before := sampleNode(ctx, s.node(subject))
 	s.profile(fmt.Sprint(s.label, "-", rate, "-", readDelay), min(10*time.Second, s.measure/2))
 	<-timed.Done()
-	after := s.sample(ctx)
+	after := sampleNode(ctx, s.node(subject))
 	err := group.Wait()
 	if err != nil {
 		return err
@@ -208,8 +209,7 @@ type nodeSample struct {
 	readBytes, writtenBytes uint64
 }
 
-func (s *serving) sample(ctx context.Context) nodeSample {
-	node := s.node(subject)
+func sampleNode(ctx context.Context, node dev.Node) nodeSample {
 	answers := admin.Survey(ctx, []admin.Member{{Name: node.Name, Region: node.Region, Address: node.Addr}})
 	sample := nodeSample{Report: answers[0].Report, at: time.Now()}
 	counts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", node.PID))

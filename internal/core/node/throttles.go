@@ -38,6 +38,8 @@ func (n *Node) throttleFor(shard topology.ShardID, request *command.Request) *th
 	switch own := &n.admission.throttles[shard]; {
 	case request.Fresh != 0 || request.Block > 0 || request.Operation.SpansShard() || !n.hasArrived(request):
 		return nil
+	case request.Operation.ImportsCells(): // a restore bounds its own, and one refusal has it send a thousand again
+		return nil
 	case request.Level == command.Strong:
 		return &own.strong
 	case request.Operation.Writes():

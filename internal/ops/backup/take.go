@@ -17,6 +17,10 @@ import (
 // mostAttempts bounds how often a backup starts from the beginning, which it must if it loses a node that it reads.
 const mostAttempts = 3
 
+// fetchingBytes is shared among the shards' pages. A node begins each page with a search of every run, so a few shards need
+// large ones to keep a backup busy.
+const fetchingBytes = 32 << 20
+
 // Options says where a backup is read from. Both are names of regions, and may be empty.
 type Options struct {
 	// Region is the one that is read. The default is the first.
@@ -175,7 +179,7 @@ func (a *attempt) pages(ctx context.Context, verb service.Verb, shard topology.S
 	from string) iter.Seq2[archive.Page, error] {
 	return func(yield func(archive.Page, error) bool) {
 		for place := from; ; {
-			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place})
+			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place, PageBytes: fetchingBytes / len(a.frozen)})
 			if err == nil {
 				reply.Data, err = postponePage(reply.Data, verb, a.delay)
 			}

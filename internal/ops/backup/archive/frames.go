@@ -9,6 +9,9 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
+// mostSlots is enough for over a gigabyte a second.
+const mostSlots = 24
+
 // compressor is shared by all the parts that are being written, so that the cores bound its memory, and not the shards.
 type compressor struct {
 	encoder *zstd.Encoder
@@ -19,7 +22,7 @@ type compressor struct {
 var sharedCompressor = sync.OnceValues(func() (*compressor, error) {
 	// In a single segment, a frame would ask its reader for a window as large as the page.
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes), zstd.WithSingleSegment(false))
-	return &compressor{encoder, make(chan struct{}, 2*runtime.GOMAXPROCS(0))}, err
+	return &compressor{encoder, make(chan struct{}, min(2*runtime.GOMAXPROCS(0), mostSlots))}, err
 })
 
 // frameWriter makes each page a zstd frame of its own, so that several can be compressed while the next is fetched.

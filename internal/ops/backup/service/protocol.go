@@ -54,6 +54,8 @@ type Message struct {
 	MayAbstain bool
 	// Renewed is when an import of deadlines was begun again. Its writes are stamped above that, as well as above Vector.
 	Renewed hlc.Timestamp
+	// PageBytes asks a Read for a larger page than the usual.
+	PageBytes int
 }
 
 // Encode returns the message as one word of a command, or as a reply.
@@ -69,15 +71,19 @@ func (m Message) Encode() string {
 	w.Vector(m.Enough)
 	w.Bool(m.MayAbstain)
 	w.Stamp(m.Renewed)
+	w.Count(m.PageBytes)
 	return string(w.Bytes)
 }
 
 // Decode reads what Encode wrote. The message shares its memory.
 func Decode(encoded []byte) (Message, error) {
 	r := wire.NewReader(encoded)
-	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}, false, 0}
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}, false, 0, 0}
 	if r.More() { // earlier releases send no more, and ignore the rest
 		m.Until, m.Enough, m.MayAbstain, m.Renewed = r.Stamp(), r.Vector(), r.Bool(), r.Stamp()
+	}
+	if r.More() {
+		m.PageBytes = int(min(r.Uint(), mostPageBytes))
 	}
 	return m, r.Err()
 }

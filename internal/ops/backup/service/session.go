@@ -165,7 +165,7 @@ func (s *Service) read(request Message) (reply Message, err error) {
 		if found.watch == nil {
 			return errUnwatched
 		}
-		reply.Data, reply.Place = found.snapshot.page(request.Place, pageBytes)
+		reply.Data, reply.Place = found.snapshot.page(request.Place, max(pageBytes, request.PageBytes))
 		return nil
 	})
 	return reply, err

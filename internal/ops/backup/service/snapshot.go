@@ -10,8 +10,8 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// pageBytes is about how much of a table one READ goes through.
-const pageBytes = 1 << 20
+// pageBytes is about how much of a table one READ goes through, unless it asks for more.
+const pageBytes, mostPageBytes = 1 << 20, 4 << 20
 
 // snapshot is a shard as of the cut: a frozen table, and the few cells that were written after it.
 type snapshot struct {
