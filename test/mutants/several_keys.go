@@ -12,7 +12,7 @@ var severalKeysMutants = []mutant{
 	{"tie-past", "TestARegionThatIsBehindPublishesNoHalfOfATransactionWhoseTieHasEnded", "",
 		"core/agreed/ties.go", "record.Merge(nil, u.Past)", ""},
 	{"tie-bound", "TestTiedKeysStaySmallEnoughForOneBundle", "",
-		"core/agreed/transaction.go", "!m.ties.Admits(members)", "false"},
+		"core/agreed/transaction.go", "!m.ties.Admits(t.members)", "false"},
 	{"bundle-past", "TestABundleDependsOnTheKeysThatNoLongerLackAnything", "",
 		"core/regional/bundle.go", "past = past.Join(record.Vector()) // what", "// what"},
 	{"bundle-hidden", "TestEveryKeyOfABundleIsHiddenAndThenShown", "",
@@ -34,7 +34,7 @@ var severalKeysMutants = []mutant{
 	{"other-key-late-offer", "TestAWatchNoticesAWriteToAnotherKeyWhileItsTransactionWaitsAtHome", "",
 		"core/replica/transaction.go", "(c.otherKeys, changed)", "(c.otherKeys[:0], changed)"},
 	{"other-key-span", "TestNoKeyOfSeveralExpiresInsideATransaction", "",
-		"core/agreed/transaction.go", "range t.keys {\n\t\tm.outcome.Awaited", "range t.keys[:1] {\n\t\tm.outcome.Awaited"},
+		"core/agreed/transaction.go", "evaluate.Premature(record, command", "evaluate.Premature(m.table.Record(c.Key), command"},
 	{"mget-eventual", "TestNoReaderSeesHalfATransferUnderRandomFaults", "",
 		"model/command/snapshot.go", " || q.Level == Eventual && q.OneSlot", ""},
 }

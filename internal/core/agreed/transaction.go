@@ -1,6 +1,9 @@
 package agreed
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/ties"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -68,6 +71,8 @@ type transaction struct {
 	machine *Machine
 	inHand  *hand
 	keys    [][]byte
+	// members has the same keys, with their present sizes.
+	members []ties.Member
 	token   hlc.Vector
 	// end is later than all of its stamps.
 	end hlc.Timestamp
@@ -85,8 +90,12 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 	if c.HasScript() {
 		t.end += scriptStamps
 	}
+	timeless := true
 	for _, key := range t.keys {
-		m.outcome.Awaited = max(m.outcome.Awaited, evaluate.Premature(inHand.turnTo(key), command.Lifetime{}, t.end, m.reading.Earliest))
+		record := inHand.turnTo(key)
+		m.outcome.Awaited = max(m.outcome.Awaited, evaluate.Premature(record, command.Lifetime{}, t.end, m.reading.Earliest))
+		timeless = timeless && !record.HasHadDeadline()
+		t.members = append(t.members, memberOf(key, record))
 	}
 	if m.outcome.Awaited != 0 {
 		m.outcome.Deferred = true
@@ -102,22 +111,15 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 		return refusal
 	}
 	if len(t.keys) > 1 {
-		members := t.members()
-		if ties.TooLarge(members) {
+		if ties.TooLarge(t.members) {
 			return replyKeysTooLarge
 		}
-		if m.outcome.Entangled = !m.ties.Admits(members); m.outcome.Entangled {
+		if m.outcome.Entangled = !m.ties.Admits(t.members); m.outcome.Entangled {
 			return nil
 		}
 	}
-	// Transactions came with leases, under which no strong write waits to hear of an extension.
-	if !m.settleDeadline(inHand.turnTo(c.Key), t.opening(steps[0]), 0) {
+	if !timeless && !t.settleDeadlines(steps[0]) {
 		return nil
-	}
-	for _, key := range t.keys[1:] {
-		if !m.settleDeadline(inHand.turnTo(key), &command.Command{Operation: command.Persist, Key: key}, 0) {
-			return nil
-		}
 	}
 	journaled := m.journal.Last()
 	var reply []byte
@@ -128,17 +130,31 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 	}
 	inHand.record.Handle(len(reply))
 	if len(t.keys) > 1 && m.journal.Last() > journaled {
-		m.ties.Tie(m.clock, t.members())
+		m.ties.Tie(m.clock, t.members)
 	}
 	return reply
 }
 
-func (t *transaction) members() []ties.Member {
-	members := make([]ties.Member, len(t.keys))
+func (t *transaction) noteSize(key []byte, record *table.Record) {
+	index := slices.IndexFunc(t.keys, func(named []byte) bool { return bytes.Equal(named, key) })
+	t.members[index] = memberOf(key, record)
+}
+
+// settleDeadlines is settleDeadline for every key, before the first step.
+// Transactions came with leases, under which no strong write waits to hear of an extension.
+func (t *transaction) settleDeadlines(first command.Step) (settled bool) {
 	for index, key := range t.keys {
-		members[index] = memberOf(key, t.inHand.turnTo(key))
+		opening := &command.Command{Operation: command.Persist, Key: key}
+		if index == 0 {
+			opening = t.opening(first)
+		}
+		record := t.inHand.turnTo(key)
+		if !t.machine.settleDeadline(record, opening, 0) {
+			return false
+		}
+		t.members[index] = memberOf(key, record)
 	}
-	return members
+	return true
 }
 
 // opening returns the write for which the first key is settled if it has expired, before any step.
@@ -176,5 +192,6 @@ func (t *transaction) run(c *command.Command) []byte {
 	}
 	reply := m.write(record, c, t.token)
 	m.tapChanges(record)
+	t.noteSize(c.Key, record)
 	return reply
 }

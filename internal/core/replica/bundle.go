@@ -11,13 +11,16 @@ import (
 
 // This file publishes tied keys, by rule 1 of package ties.
 
-// bundler is a replica's bundles that have yet to be submitted.
+// bundler is a replica's bundles that have yet to be applied.
 type bundler struct {
 	// notedIn is the era in which the ties' notes of what the region shows were made.
 	notedIn era
 	// found has, by key, those of one poll. So all the calls of an entry that are tied to each other share one.
 	found map[string]*bundle
 	ready []*bundle
+	// committing counts those that have been submitted. Another that was found meanwhile would repeat their keys, and on
+	// a busy key that slows the commits, which makes for more repeats. So calls wait for them.
+	committing int
 }
 
 // era changes whenever either copy of the shard may have gone back.
@@ -108,7 +111,14 @@ func (r *Replica) submitBundles() {
 		r.Counters["keys in bundles"] += uint64(len(b.Deltas))
 		outcomes := b.outcomes
 		b.outcomes = nil // a call that was slower to find it publishable sends it again
-		r.submitPublication(b.Encode(), outcomes, func() { r.noteShown(b) })
+		r.bundler.committing++
+		r.submitPublication(b.Encode(), outcomes, func(applied bool) {
+			r.bundler.committing--
+			r.fetches++ // so that the calls which wait are looked at again
+			if applied {
+				r.noteShown(b)
+			}
+		})
 	}
 	clear(r.bundler.ready)
 	r.bundler.ready = r.bundler.ready[:0]

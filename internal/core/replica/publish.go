@@ -62,6 +62,9 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		if r.unvetted() { // the agreed state may have the repeat of a write that is in the table
 			return errUnvetted
 		}
+		if r.bundler.committing > 0 && r.needsBundle(c) {
+			return errNoRegionalQuorum
+		}
 		return r.notServing()
 	}, func() {
 		if abandoned() {
@@ -187,21 +190,21 @@ func (r *Replica) submitPublications() {
 	r.publications = r.publications[:0]
 }
 
-// submitPublication answers some calls once a publication or a bundle is applied. It first calls shown, unless that is nil.
-func (r *Replica) submitPublication(encoded []byte, outcomes []outcome, shown func()) {
+// submitPublication answers some calls once a publication or a bundle is applied. It first calls ended, unless that is nil.
+func (r *Replica) submitPublication(encoded []byte, outcomes []outcome, ended func(applied bool)) {
 	const patience = 10 * regionalHeartbeat
 	deadline := r.Clock.Elapsed() + patience + r.regionalLog.Slowness() + consensus.TimeToCarry(len(encoded))
 	for _, result := range outcomes {
 		deadline = min(deadline, result.call.Deadline)
 	}
-	r.regionalLog.Submit(encoded, deadline, func(proposed consensus.ProposalResult) { r.published(outcomes, proposed, shown) })
+	r.regionalLog.Submit(encoded, deadline, func(proposed consensus.ProposalResult) { r.published(outcomes, proposed, ended) })
 }
 
-func (r *Replica) published(outcomes []outcome, proposed consensus.ProposalResult, shown func()) {
+func (r *Replica) published(outcomes []outcome, proposed consensus.ProposalResult, ended func(applied bool)) {
 	applied := r.regional.Outcome()
 	succeeded := proposed == consensus.Applied && !applied.Refused
-	if succeeded && shown != nil {
-		shown()
+	if ended != nil {
+		ended(succeeded)
 	}
 	for _, result := range outcomes {
 		if succeeded {

@@ -148,7 +148,7 @@ func TestATransactionOnSeveralKeysThatTheLogLostComesBackWholeAndOnce(t *testing
 		shape.Shards, shape.Limits.ChunkBytes = 2, 200
 	}, func(s scene) {
 		s.Sleep(4 * time.Second)
-		tag := "{" + s.keyIn(0, "n") + "}"
+		tag := s.keyIn(0, "n")
 		coordinator := s.in(ap)[0]
 		for _, machine := range s.in(ap) { // one that leads neither shard, so that both streams stay at home
 			_, first := s.leaders(machine, 0)
@@ -292,10 +292,8 @@ func TestNoKeyOfSeveralExpiresInsideATransaction(t *testing.T) {
 					continue
 				}
 				request := transactionOf("", lines...)
-				var first, last int
-				if counts := strings.Fields(strings.Trim(printed(machine.Call(&request)), "[]")); len(counts) == len(lines) {
-					fmt.Sscan(counts[1]+" "+counts[900], &first, &last)
-					s.expect(last == first+899, "the transaction counts from %v to %v", counts[1], counts[900])
+				if response := machine.Call(&request); response.Error == nil {
+					s.expectUnbrokenCount(response, 900)
 				}
 			}
 		})
