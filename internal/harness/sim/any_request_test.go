@@ -95,12 +95,14 @@ func (p *speller) spell(syntax command.Syntax) (words [][]byte) {
 	return words
 }
 
-// spellTransaction gives all of its steps one key, since no other would reach the core.
+// spellTransaction gives its steps keys of one slot, since no others would reach the core.
 func (p *speller) spellTransaction() [][]byte {
 	words, key := [][]byte{[]byte("ATOMIC")}, []byte(p.word("key"))
 	for steps := 1 + p.Random.IntN(8); steps > 0; {
 		step := p.spell(pick(p.Random, command.Syntaxes...))
-		step[1] = key
+		if step[1] = key; len(key) < 10 && len(key) > 0 && p.Random.IntN(3) == 0 {
+			step[1] = []byte(twinOf(string(key)))
+		}
 		if _, err := command.ParseStep(step); err == nil {
 			words = append(append(words, fmt.Append(nil, len(step))), step...)
 			steps--
@@ -159,7 +161,11 @@ func TestNoMixOfRequestsStopsAReplica(t *testing.T) {
 	const clients, requestsEach = 12, 400
 	// MIXES=N plays so many seeds, each of which takes a few seconds. Raise it after a change to a command.
 	seeds, _ := strconv.ParseUint(os.Getenv("MIXES"), 10, 64)
-	stageWith(t, max(seeds, 3), withFeed(func(shape *Shape) { shape.NodesPerRegion = 1 }), func(s scene) {
+	stageWith(t, max(seeds, 3), withFeed(func(shape *Shape) {
+		shape.NodesPerRegion = 1
+		// In chunks of 200 bytes a log takes ten seconds over one of the largest values, so a few of them outlast any bound on recovery.
+		shape.Limits.ChunkBytes = max(shape.Limits.ChunkBytes, 4<<10)
+	}), func(s scene) {
 		p := &speller{scene: s, echoes: []string{"0"}}
 		answered := map[command.Operation]bool{}
 		s.Go(func() {
