@@ -37,7 +37,7 @@ func (h *host) openState() (*runs.Store, error) {
 	store, err := runs.Open(path, pebble, runs.Options{
 		Layout: replica.Layout, Complete: h.complete, Logger: h.Logger.With("store", stateStore), FS: h.Surroundings.Files(),
 		CacheBytes: h.caches.blockBytes / 2, OpenFiles: max(leastOpenRuns, h.descriptors.stateFiles-pebbleFiles), Loss: loss,
-		Fail: func(err error) { h.fail(storeFailure{stateStore, err}) }, Garbage: h.eraser,
+		Fail: func(err error) { h.fail(storeFailure{stateStore, err}) }, Garbage: h.eraser, LateCommits: h.log.LateCommits,
 	})
 	if err == nil && loss != nil {
 		err = durable.Remove(h.damageNotePath())

@@ -9,7 +9,7 @@ func TestCompactionsTakeWhatTheLogLeavesUntilTheyAreFarBehind(t *testing.T) {
 	const readTime = 100 * time.Microsecond
 	var lateCommits uint64
 	p, now := pace{since: time.Now(), searchedFor: lastingSearches}, time.Now()
-	p.ceiling.lateCommits = func() uint64 { return lateCommits }
+	p.ceiling.LateCommits = func() uint64 { return lateCommits }
 	for _, step := range []struct {
 		name              string
 		idle, length      time.Duration
@@ -30,7 +30,7 @@ func TestCompactionsTakeWhatTheLogLeavesUntilTheyAreFarBehind(t *testing.T) {
 			if step.late {
 				lateCommits++
 			}
-			cycle = readTime + p.ceiling.after(1<<20, now, now.Add(readTime))
+			cycle = readTime + p.ceiling.After(1<<20, now, now.Add(readTime))
 		}
 		if speed := time.Second / cycle; speed < step.leastMiB || speed > step.mostMiB {
 			t.Errorf("%s, compactions read %d MiB a second", step.name, int64(speed))

@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"github.com/quayside/tidemark/internal/storage/disk/ceiling"
 	"math"
 	"runtime"
 	"sync/atomic"
@@ -42,7 +43,7 @@ type pace struct {
 	// There is no limit while compactions are far behind, while Pebble has stopped writes, or while writes wait for room to be freed.
 	urgent, stalled, freeing atomic.Bool
 	// The ceiling holds even while they are far behind, but not once the store is closing.
-	ceiling ceiling
+	ceiling ceiling.Ceiling
 	closing atomic.Bool
 
 	// These belong to the goroutine that commits.
@@ -88,7 +89,7 @@ func (p *pace) adjust(shape Shape, searches uint64, now time.Time) (wanted bool)
 	sharers := min(1+total/bytesPerSecondPerCompaction, int64(backgroundCores))
 	p.sharers.Store(int32(sharers))
 	p.compaction.Store(total / sharers)
-	p.ceiling.noteSublevels(shape.Sublevels)
+	p.ceiling.SetLeast(leastBytesPerSecond * max(1, math.Pow(hurryOtherwise, float64(shape.Sublevels-manySublevels))))
 	p.urgent.Store(shape.Sublevels > urgentSublevels)
 	crowded := shape.Sublevels >= manySublevels || shape.TopTables >= manyTopTables
 	return searched || crowded || shape.DeletedBytes >= muchDeletedBytes || p.stalled.Load()
@@ -120,6 +121,6 @@ func (p *pace) keepCompaction(bytes int, start time.Time) {
 		p.keep(max(limit, p.purge.Load()), bytes, start)
 	}
 	if !p.closing.Load() && !p.stalled.Load() && !p.freeing.Load() {
-		time.Sleep(p.ceiling.after(bytes, start, time.Now()))
+		time.Sleep(p.ceiling.After(bytes, start, time.Now()))
 	}
 }

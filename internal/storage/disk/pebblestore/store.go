@@ -94,7 +94,7 @@ type write struct {
 func Open(folder string, options Options) (*Store, error) {
 	s := &Store{folder: folder, options: options, finished: make(chan struct{}), views: map[*pebble.Snapshot]struct{}{}}
 	s.compactions = newScheduler()
-	s.pace.ceiling.lateCommits = options.LateCommits
+	s.pace.ceiling.LateCommits = options.LateCommits
 	s.changed.L = &s.mutex
 	s.searching.cacheBytes = options.cacheBytes()
 	s.reads = readPool{most: s.searching.atOnce, complete: options.Complete}

@@ -15,8 +15,9 @@ const (
 	tendInterval = time.Second
 	// restWithoutRoom follows a step that ran out of room, so that writes get what it has given back.
 	restWithoutRoom = 3 * time.Second
-	// awaitedBytesPerSecond is the least pace of a conversion or a purge.
-	awaitedBytesPerSecond = 48 << 20
+	// awaitedBytesPerSecond is the least pace of a conversion, or of a purge that an operator waits for.
+	// The latter goes at up to hurriedBytesPerSecond while the log does not suffer.
+	awaitedBytesPerSecond, hurriedBytesPerSecond = 48 << 20, 256 << 20
 	// removedBytesPerSecond spreads the removal of a whole table, which can hold up the log's syncs.
 	removedBytesPerSecond = 512 << 20
 	// surveyRest bounds the reads of surveys to about 500 a second, however many tables there are.
@@ -121,8 +122,11 @@ func (s *Store) tend(now time.Time) {
 	defer current.release()
 	wanted := demand{stackedBytes: s.stackedBytes.Load(), diskFull: s.diskFull()}
 	wanted.wholeBytes, wanted.overdueRuns = s.planner.debt(current, s.purges.Load(), now)
-	if s.converting.Load() || s.purging.Load() > 0 {
-		wanted.leastRate = awaitedBytesPerSecond
+	if s.purging.Load() > 0 {
+		wanted.neededRate, wanted.wantedRate = purgeRates(s.folder.bytes.Load(), time.Duration(s.purgeWithin.Load()))
+	}
+	if s.converting.Load() {
+		wanted.neededRate = max(wanted.neededRate, awaitedBytesPerSecond)
 	}
 	s.pace.adjust(wanted, now)
 
@@ -134,6 +138,16 @@ func (s *Store) tend(now time.Time) {
 			}
 		}
 	}
+}
+
+// purgeRates spreads a purge over the time that it has, or hurries it if that is zero.
+func purgeRates(storedBytes int64, within time.Duration) (needed, wanted float64) {
+	if within == 0 {
+		return awaitedBytesPerSecond, hurriedBytesPerSecond
+	}
+	const othersShare = 0.25 // the usual merges go on meanwhile, at the same pace
+	needed = min((1+othersShare)*float64(storedBytes)/within.Seconds(), hurriedBytesPerSecond)
+	return needed, needed
 }
 
 // loadIndexes spares the first search of each file a long read.
@@ -206,6 +220,7 @@ func (s *Store) CollectGarbage() {
 
 // Purge implements purge.Store. Pebble comes last, since a conversion leaves dead rows there.
 func (s *Store) Purge(ctx context.Context, within time.Duration) error {
+	s.purgeWithin.Store(int64(within))
 	if err := s.purgeRuns(ctx); err != nil {
 		return err
 	}

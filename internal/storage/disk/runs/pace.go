@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/quayside/tidemark/internal/storage/disk/ceiling"
 )
 
 const (
@@ -28,6 +30,8 @@ type pace struct {
 	// rate is the bytes a second that all merges together pass, or zero for no limit.
 	rate  float64
 	dueAt time.Time
+	// ceiling holds them below that while the log's commits are late.
+	ceiling ceiling.Ceiling
 
 	inflow       float64
 	stackedBytes int64
@@ -38,9 +42,9 @@ type pace struct {
 type demand struct {
 	stackedBytes, wholeBytes int64
 	overdueRuns              int
-	// leastRate is for work that somebody is waiting for.
-	leastRate float64
-	diskFull  bool
+	// These are for work that somebody is waiting for. It gets neededRate whatever that costs the log, and wantedRate if that costs nothing.
+	neededRate, wantedRate float64
+	diskFull               bool
 }
 
 func (p *pace) adjust(d demand, now time.Time) {
@@ -52,7 +56,9 @@ func (p *pace) adjust(d demand, now time.Time) {
 	}
 	p.stackedBytes, p.adjustedAt = d.stackedBytes, now
 	forBases := min(wholeLead*p.inflow, float64(d.wholeBytes)/wholeHorizon.Seconds())
-	p.rate = max(d.leastRate, leastBytesPerSecond+tierLead*p.inflow+forBases) * math.Pow(hurryPerRun, float64(min(d.overdueRuns, 100)))
+	hurry := math.Pow(hurryPerRun, float64(min(d.overdueRuns, 100)))
+	p.rate = max(d.neededRate, d.wantedRate, leastBytesPerSecond+tierLead*p.inflow+forBases) * hurry
+	p.ceiling.SetLeast(max(d.neededRate, leastBytesPerSecond) * hurry)
 	if d.diskFull {
 		p.rate = 0
 	}
@@ -60,19 +66,23 @@ func (p *pace) adjust(d demand, now time.Time) {
 
 // spend rests for what is left of the time that some bytes should take. It fails only once ctx has ended.
 func (p *pace) spend(ctx context.Context, bytes int64) error {
+	return sleep(ctx, p.restAfter(bytes, time.Now()))
+}
+
+func (p *pace) restAfter(bytes int64, now time.Time) time.Duration {
 	// A sleep that was too long is made up for, but idle time is not saved for a burst.
 	const mostCredit = 5 * time.Millisecond
 	p.mutex.Lock()
-	now := time.Now()
-	if p.rate == 0 || p.dueAt.Before(now.Add(-mostCredit)) {
-		p.dueAt = now.Add(-mostCredit)
+	defer p.mutex.Unlock()
+	earliest := now.Add(-mostCredit)
+	if p.rate == 0 || p.dueAt.Before(earliest) {
+		p.dueAt = earliest
 	}
-	if p.rate > 0 {
-		p.dueAt = p.dueAt.Add(time.Duration(float64(bytes) / p.rate * float64(time.Second)))
+	if p.rate == 0 {
+		return 0
 	}
-	rest := p.dueAt.Sub(now)
-	p.mutex.Unlock()
-	return sleep(ctx, rest)
+	p.dueAt = p.dueAt.Add(time.Duration(float64(bytes) / p.rate * float64(time.Second)))
+	return max(p.dueAt.Sub(now), p.ceiling.After(int(bytes), earliest, now))
 }
 
 func sleep(ctx context.Context, length time.Duration) error {

@@ -31,6 +31,8 @@ type Options struct {
 	CacheBytes int
 	// Loss, unless nil, is given up before anything is read.
 	Loss *Loss
+	// LateCommits is as for Pebble's store.
+	LateCommits func() uint64
 	// Garbage may be nil.
 	Garbage GarbageKeeper
 }
@@ -66,6 +68,8 @@ type Store struct {
 	purges     atomic.Uint64
 	purging    atomic.Int32
 	converting atomic.Bool
+	// purgeWithin is the time that the latest call was given.
+	purgeWithin atomic.Int64
 
 	mutex sync.Mutex
 	// splitting is set once tables' rows go to runs.
@@ -103,6 +107,7 @@ func Open(path string, pebble *pebblestore.Store, options Options) (*Store, erro
 func open(path string, pebble *pebblestore.Store, options Options, tuned tuning) (*Store, error) {
 	s := &Store{options: options, layout: options.Layout, tuning: tuned, pebble: pebble, changed: make(chan struct{}, 1)}
 	s.drained.L = &s.mutex
+	s.pace.ceiling.LateCommits = options.LateCommits
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.planner = planner{tuning: tuned, notes: map[string]*note{}}
 	files := patient.New(options.FS, expendable, options.Logger, s.fail)
@@ -144,16 +149,31 @@ func (s *Store) recover() error {
 	return s.makeFolder()
 }
 
+// checkSizes blames the whole store if most tables lack files. Each would otherwise cost a restart and a folder of its own.
 func (v *version) checkSizes() error {
+	var failures []TableError
 	for _, each := range v.tables {
-		for f := range each.files() {
-			info, err := f.folder.files.Stat(f.folder.pathOf(f.number))
-			if err == nil && info.Size() != f.size {
-				err = damaged(fmt.Sprint("the file has ", info.Size(), " bytes, and should have ", f.size))
-			}
-			if err != nil {
-				return TableError{each.Start, f.blame(err)}
-			}
+		if err := each.checkSizes(); err != nil {
+			failures = append(failures, TableError{each.Start, err})
+		}
+	}
+	switch count := len(failures); {
+	case count == 0:
+		return nil
+	case count > 1 && count > len(v.tables)/2:
+		return fmt.Errorf("%d of %d tables have lost files, such as %w", count, len(v.tables), failures[0].error)
+	}
+	return failures[0]
+}
+
+func (t *table) checkSizes() error {
+	for f := range t.files() {
+		info, err := f.folder.files.Stat(f.folder.pathOf(f.number))
+		if err == nil && info.Size() != f.size {
+			err = damaged(fmt.Sprint("the file has ", info.Size(), " bytes, and should have ", f.size))
+		}
+		if err != nil {
+			return f.blame(err)
 		}
 	}
 	return nil
