@@ -93,17 +93,20 @@ kept the files of all tables, so that merges would have doubled the store. Views
 ## What is left
 
 - Backups still read rows. A file has no table prefix and carries its own summary, so it could be copied as it is.
-- Merges are paced by the rate of writes, and do not give way to late commits of the log as Pebble's compactions do.
 - A damaged table costs a restart of the process, since a read has no way to fail.
 - Indexes and filters are on Go's heap, and no store of over a few gigabytes has been run.
 
 ## What a tester found
 
 A model that did not write the store tried it for 39 minutes on real processes: an upgrade and a rollback, conversion through 47 kills, damaged and missing files, and full disks.
-It read back 628,000 acknowledged writes, and found none lost or wrong. It could not lose unsynced writes, which only the package's own tests do. Two small faults are left:
+It read back 628,000 acknowledged writes, and found none lost or wrong. It could not lose unsynced writes, which only the package's own tests do. It found two small faults, which are mended:
 
-- A node that loses all of its run files at once uses five of its eight `damaged-N` folders, and a node stops at eight.
-- Each damaged table also leaves a `struck-N` folder, and a line in the log that wrongly suggests a strike.
+- A node that loses all of its run files at once uses five of its eight `damaged-N` folders, and a node stops at eight. A store in which most tables lack files now goes whole, at once.
+- Each damaged table also leaves a `struck-N` folder, and a line in the log that wrongly suggests a strike. That was worse than a name: the folder links every file of the node,
+  and so keeps its room and stops an erasure. A member's history is in the state that it has lost, so every founding seemed to have gone on without it. It now holds its log against
+  a voter's, as after a power cut, and sets nothing aside if that has all of it.
+
+Merges now share the ceiling of Pebble's compactions, which falls while the log's commits are late. We have no figure for what that gains.
 
 With the shop in memory at 400,000 a second, three alternating runs on the EPYC gave write p99s of 15, 136 and 9.9 ms with runs, and 30, 162 and 10.7 without, at the same CPU.
 The host was busy in the first two pairs, and the stall in the second was not traced.

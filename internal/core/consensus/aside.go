@@ -40,7 +40,11 @@ func (g *Group) mayGiveUpLog(theirs recovery.History) bool {
 }
 
 // mayHaveBeenHeard reports whether a loss of power could be all that makes a history seem to have missed this disk.
+// So could the loss of a state beside a sound log, since that had the member's own history.
 func (g *Group) mayHaveBeenHeard(theirs recovery.History) bool {
+	if g.damaged() {
+		return g.damage.lostLog == 0 && !slices.Contains(theirs.Struck, g.self)
+	}
 	rebooted := !slices.Contains(g.loggedHistory().Lives, g.memento.life)
 	return rebooted && g.log.Promised() >= theirs.Founding() && !slices.Contains(theirs.Struck, g.self)
 }
@@ -55,7 +59,7 @@ func (g *Group) mayFollow(from topology.NodeID, a recovery.Answer) bool {
 	if !a.Leads && !a.Running.Lists(g.member.id) && !g.damaged() {
 		return false // it has no log to offer yet
 	}
-	if !g.mayHaveOnlyCopy(a.History) || !g.mayHaveBeenHeard(a.History) || g.damaged() {
+	if !g.mayHaveOnlyCopy(a.History) || !g.mayHaveBeenHeard(a.History) {
 		return g.mayGiveUpLog(a.History)
 	}
 	switch {

@@ -130,6 +130,20 @@ func TestADamagedMachineRejoinsALeaderByItself(t *testing.T) {
 	})
 }
 
+// The others have all of its logs, so it gives nothing up, and a copy of its stores would only alarm its operator.
+func TestADamagedStateSetsNothingElseAside(t *testing.T) {
+	stageWith(t, 3, briefCheckpoints, func(s scene) {
+		for round, machine := range s.in(us) {
+			s.raw(machine, causal, "SET", "k", fmt.Sprint(round))
+			s.Sleep(5 * time.Second)
+			machine.DamageState()
+			machine.Start()
+			s.awaitHealthy("stuck: a damaged node does not become ready")
+		}
+		s.expect(len(s.copiesSetAside()) == 0, "%d copies were set aside", len(s.copiesSetAside()))
+	})
+}
+
 // In a cut, so that the region's own disks have the only copies, any of them are damaged or lose power, and again while
 // they mend. No disk is emptied. A write may be lost only if the group waited, and an operator gave damaged data up.
 func TestNoDamageLosesAWriteWithoutAStrike(t *testing.T) {

@@ -26,7 +26,7 @@ func (h *host) copyStores(done func()) {
 		for {
 			folder, err := h.copyStoresOnce()
 			if err == nil {
-				h.Logger.Warn("a strike or a recovery went on without this node's disk, so its data has been set aside; "+
+				h.Logger.Warn("this node must give up a log that the others may not have all of, so its data has been set aside; "+
 					"that may hold the only copy of a write, and tidemark compare lists what the cluster lacks of it", "copied_to", folder)
 				done()
 				return

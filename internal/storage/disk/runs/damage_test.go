@@ -123,6 +123,20 @@ func TestAFileThatIsMissingOrShortNamesItsTable(t *testing.T) {
 	expectDamageOf(t, "t1", err)
 }
 
+func TestAStoreThatHasLostMostOfItsFilesIsDamagedAsAWhole(t *testing.T) {
+	files, path := twoTables(t)
+	folder := files.PathDir(path)
+	names, err := files.List(folder)
+	check(t, err)
+	for _, name := range names {
+		check(t, files.Remove(files.PathJoin(folder, name)))
+	}
+	_, err = tryOpen(files, testFolder, tiny, panicAt)
+	if _, ofOne := errors.AsType[TableError](err); ofOne || !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestABadBlockNamesItsTableAndIsNeverReturned(t *testing.T) {
 	files, path := twoTables(t)
 	content := readFile(t, files, path)
