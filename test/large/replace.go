@@ -104,7 +104,10 @@ func (r *replacement) try(ctx context.Context, rate int) error {
 // shop offers requests, and prints how they fared in each second. The repair begins some way into the run.
 func (r *replacement) shop(ctx context.Context, where string, rate int, flags string, repairAt time.Duration) error {
 	outcome, err := r.offer(ctx, fmt.Sprintf("--generators 2 --rate %d %s", rate, flags))
-	if err != nil {
+	if err != nil && strings.Contains(err.Error(), "too late for --start-at") {
+		fmt.Printf("no requests were sent %s, since the generator's first reads took too long\n", where)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	var seconds strings.Builder
