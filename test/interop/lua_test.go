@@ -61,10 +61,24 @@ var luaGrammar = grammar{
 		"do local n , z = 0 while true do local w show(w) w = 1 n = n + 1 if n > 1 then break end end end",
 		"do local n = 0 while nil or n < 2 do if false then end n = n + 1 <plain> end end", "repeat do break end until false",
 		"do local p = <any> local q show(p, q) end", "do local p = x and nil local q , r show(p, q, r) end", "if <any> then else <do> end",
+		"do local o = { n = { } } function o.n:add(p, ...) self.v = ( self.v or 0 ) + select('#', ...) return self , p end show(o.n:add( <list> ):add(1, 2).v) end",
+		"do local f function f(...) local p , q = ... return (...) , q end show(f( <list> )) show((f())) end",
+		"do local l = { <many> <many> <many> <fields> } show(l[1], l[24], l[25], l[26], l[31], l[32], l.p) end",
+		"show( <chain> <chain> <chain> <chain> <chain> <text> )", "show(type'x', type{ }, #'abc', - - 2, not not x, 2 ^ 3 ^ 2, -2 ^ 2, 1 .. 2)",
+		"do local p = 1 local function g() local function h() p = p + 1 return p end return h end fs[#fs+1] = g() p = p * 10 end",
+		"do local function gen(n) return function(_, i) if ( i or 0 ) < n then return ( i or 0 ) + 1 , <any> , 3 , 4 end end end " +
+			"for i , v , w , z , none in gen(2) do show(i, v, w, z, none) <do> <leave> end end",
+		"for i = 1 , 3 do local j = i i = 10 fs[#fs+1] = function() return i , j end if j == 1 then elseif j == 2 then <do> else break end end",
+		"do local p , q = <any> , <any> p , q = q , p local r = p show(p == q, r, p and q, p or q, not p or q and r) end",
+		"show((function() if <any> then return elseif <any> then return <list> end <plain> end)())",
+		"do local z = 0 repeat local done = z > 1 z = z + 1 <do> until done end", "while false do <do> end",
+		"do local l = { { } } l[1].v , l[1] , l.w = 1 , 2 show(l[1], l.w) end", "m[ <test> ] = <any> show(m[true], m[false])",
 		"if <test> and <any> or <test> then <plain> end", "if not ( <any> or <test> ) then <plain> end",
 		"do local n = 0 for k , v in pairs({ <fields> }) do n = n + 1 end show(n) end",
 		"do local l = { 1 , 2 , 3 , p = 4 } for k in pairs(l) do l[k] = nil end show(next(l)) end",
 	},
+	"<many>":  {"1 , 2 , <any> , 4 , 5 , 6 , 7 , 8 , 9 , 10 ,", "1 , 2 , 3 , p = <any> , 4 , 5 , nil , 7 , many(8, 0) , 9 , 10 ;"},
+	"<chain>": {"'a' .. 1 .. u .. many('b', 'c') .. <text> .. 2 .."},
 	"<leave>": {"", "", "if <test> then break end", "if a then break end"},
 	"<plain>": {
 		"show( <list> )", "show( <list> )", "show( <any> )", "show( <n> )", "show( <text> )", "<call>", "<call>", "<call>", "<call>",
@@ -147,7 +161,7 @@ func TestLuaMatchesARealServer(t *testing.T) {
 	failures, completed := 0, uint64(0)
 	for seed := first; seed < first+programs && failures < 5; seed++ {
 		body := luaGrammar.draw(rand.New(rand.NewPCG(seed, 0)), "<program>")
-		source := fmt.Sprintf(luaFrame, body)
+		source := fmt.Sprintf(luaFrame, crowding(seed)+body)
 		socket.Write(resp.AppendCommand(resp.AppendCommand(nil, "SCRIPT", "FLUSH"), "EVAL", source, "0"))
 		readExactly(replies)
 		want := readExactly(replies)
@@ -164,6 +178,22 @@ func TestLuaMatchesARealServer(t *testing.T) {
 	if failures == 0 && completed < programs*3/4 {
 		t.Errorf("only %d of %d programs ran to their end", completed, programs)
 	}
+}
+
+// crowding gives some programs many locals or constants, since an instruction can name only the first 256 of those directly.
+func crowding(seed uint64) string {
+	var text strings.Builder
+	switch seed % 4 {
+	case 1:
+		for number := range 215 + seed/4%40 {
+			fmt.Fprintf(&text, "x = %d.25 ", number)
+		}
+	case 2:
+		for number := range seed / 4 % 90 {
+			fmt.Fprintf(&text, "local v%d ", number)
+		}
+	}
+	return text.String()
 }
 
 func firstDifference(got, want string) string {

@@ -20,6 +20,23 @@ const mostCachedBytes = 128 << 10
 type Cache struct {
 	programs map[string]*lua.FunctionProto
 	bytes    int
+	// charged has the sources that have been run since BeginEntry. Unlike the rest, it is the same on every replica.
+	charged map[string]bool
+}
+
+// BeginEntry must be called before each entry of a log.
+func (c *Cache) BeginEntry() { clear(c.charged) }
+
+// charge counts a script as compiled once in each entry that runs it, whether or not this replica had to compile it.
+func (c *Cache) charge(source []byte, meter *Meter) {
+	if c.charged[string(source)] {
+		return
+	}
+	if c.charged == nil {
+		c.charged = map[string]bool{}
+	}
+	c.charged[string(source)] = true
+	meter.compiledBytes += len(source)
 }
 
 // Check returns the error that Run would give for a script that does not compile.
@@ -39,7 +56,8 @@ func (c *Cache) compile(source []byte) (*lua.FunctionProto, error) {
 	const leastBytes = 256
 	size := max(len(source), leastBytes)
 	if c.programs == nil || c.bytes+size > mostCachedBytes {
-		*c = Cache{programs: map[string]*lua.FunctionProto{}}
+		c.programs = map[string]*lua.FunctionProto{}
+		c.bytes = 0
 	}
 	c.programs[string(source)] = program
 	c.bytes += size

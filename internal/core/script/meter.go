@@ -33,8 +33,7 @@ var (
 )
 
 // Effort returns the work so far, as the bytes that a table could go through in that time.
-// It counts each script as if it had been compiled, since replicas differ in what they have cached.
-func (m *Meter) Effort() int { return 64*m.steps + m.bytes + 128*m.compiledBytes }
+func (m *Meter) Effort() int { return 64*m.steps + m.bytes + 1024*m.compiledBytes }
 
 func (m *Meter) step(count int) {
 	m.steps += count

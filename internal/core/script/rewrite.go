@@ -42,8 +42,11 @@ func (w *rewriter) enter(node ast.PositionHolder) (leave func()) {
 		refuse(node, "chunk has too many syntax levels")
 	}
 	w.nodes++
-	if _, isArithmetic := node.(*ast.ArithmeticOpExpr); isArithmetic {
+	switch node.(type) {
+	case *ast.ArithmeticOpExpr:
 		w.nodes += w.nesting / 8 // the compiler tries again to fold it at each level above
+	case *ast.FunctionExpr:
+		w.nodes += 16 // for its buffers
 	}
 	if w.nodes > mostNodes {
 		refuse(node, fmt.Sprintf("a script may have only about %d statements and expressions", mostNodes))
@@ -117,6 +120,9 @@ func (w *rewriter) statement(statement ast.Stmt) ast.Stmt {
 func (w *rewriter) loopBody(loop ast.Stmt, body []ast.Stmt) []ast.Stmt {
 	before := w.functions
 	w.block(body)
+	if w.functions > before {
+		w.nodes += 16 // the preface has a function too
+	}
 	return append(loopPreface(loop, w.functions > before), body...)
 }
 

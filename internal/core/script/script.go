@@ -42,7 +42,7 @@ type Input struct {
 
 // Run returns a script's reply in RESP2. That is an error if the script fails, or passes the meter's limits.
 func (c *Cache) Run(input Input, meter *Meter, call Call) []byte {
-	meter.compiledBytes += len(input.Source)
+	c.charge(input.Source, meter)
 	program, err := c.compile(input.Source)
 	if err != nil {
 		return errorReply("ERR " + err.Error())

@@ -134,6 +134,23 @@ func TestScriptsShareTheirMeter(t *testing.T) {
 	}
 }
 
+// Replicas differ in what they have cached, and must still stop an entry at the same command.
+func TestEffortDoesNotDependOnWhatIsCached(t *testing.T) {
+	efforts := func(cache *Cache) (efforts [2]int) {
+		cache.BeginEntry()
+		for index := range efforts {
+			var meter Meter
+			cache.Run(inputOf("return 1"), &meter, echo)
+			efforts[index] = meter.Effort()
+		}
+		return efforts
+	}
+	var cache Cache
+	if cold, warm := efforts(&cache), efforts(&cache); cold != warm || cold[0] <= cold[1] {
+		t.Errorf("two runs count for %v on a cold cache, and for %v on a warm one", cold, warm)
+	}
+}
+
 func TestATableActsAsAMap(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -215,7 +232,7 @@ func BenchmarkCompiling(b *testing.B) {
 		"sums":        "local x " + strings.Repeat("x=x"+strings.Repeat("+1", 190)+" ", 2),
 		"folds":       "local x " + strings.Repeat("x=1"+strings.Repeat("+1", 190)+"+x ", 2),
 		"tables":      "local x " + strings.Repeat("x={{},{},{},{}}", mostNodes/8),
-		"functions":   "local x " + strings.Repeat("x=function()end ", mostNodes/4),
+		"functions":   "local x " + strings.Repeat("x=function()end ", mostNodes/20),
 		"brackets":    "return " + strings.Repeat("(", size/2) + "1" + strings.Repeat(")", size/2),
 	} {
 		b.Run(name, func(b *testing.B) {
