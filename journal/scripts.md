@@ -61,5 +61,43 @@ It is the way to go if a tester finds more such mistakes, and must then come bef
 - `testdata/pinned.txt` has about 120 scripts with their replies, steps and bytes. It gives the same on amd64, on amd64 with fused multiply-add allowed (`GOAMD64=v3`), and on arm64 under QEMU.
 - A script can see how its commands are parsed. So the names that it may call are listed by version, errors that Tidemark might reword are replaced by one fixed text,
   and a digest of 270,000 random calls is pinned.
-- The cache of compiled scripts differs between replicas, so an entry's effort counts every script as compiled.
+- The cache of compiled scripts differs between replicas, so an entry's effort counts each of its scripts as compiled.
 - A panic inside the interpreter becomes an error reply, since it would otherwise stop all nine replicas at the same entry. A panic inside a command is passed on.
+
+## What it costs
+
+All of this is from four cores of a busy Xeon, shared by nine nodes. [The manual](../docs/scripts.md#what-a-script-costs) has the latencies, which are those of any strong write.
+
+A script that releases a lock takes about 30 µs and allocates 21 KB, most of it for a fresh interpreter. To reuse one would save much of that, but a
+mistake of the compiler could then read what an earlier script had left in a register, and replicas differ in that. So each run gets a new one.
+
+`BenchmarkRunaways` times 47 scripts that each spend their steps in one way. They first ranged up to 75 ms, and the dearest functions were then charged more.
+Compiling was worse than running: 32 KiB of long sums took 770 ms, since the compiler tries to fold each again at every level. Hence the bound on a script's nodes.
+
+At first an entry counted every script as compiled, at 128 bytes of effort for each byte. A library's script of 2 KB would have filled an entry after 64 runs,
+while four of the slowest to compile could share one. Now each source counts eight times as much, but once in an entry.
+
+Clients sent a script that runs out of steps, back to back for 6 s, while others wrote to the same shard:
+
+| such clients | causal writes, p50 / p99 | strong writes, p50 / p99 | errors of those writes |
+| ---: | ---: | ---: | ---: |
+| 1 | 2.4 / 46 ms | 76 / 145 ms | 0 |
+| 20 | 3.1 / 119 ms | 191 / 333 ms | 0 |
+| 500 | 2.8 / 371 ms | 387 / 1,198 ms | 0 |
+
+Strong writes were back at 44 to 47 ms within a second each time. Admission still takes every script for a short one, so a flood is slowed only by the entries' share.
+Charging a user for the steps that her last scripts took would be the next thing to try.
+
+## The oracle
+
+Scripts stand in for a share of the traffic that is already checked, and give the same replies: a sixth of the other strong operations, about half of the ledgers'
+unwatched turns, and about half of the bank's unwatched transfers. The last two read a value and write it back, so anything that came between would be lost.
+The simulator's scribbler also writes the time, random numbers and a table's order, after which replicas must be alike.
+
+With more shapes of program, 32,000 more agreed with Redis 7.0 and 16,000 with Valkey 9.1.
+
+## Clients
+
+Tidemark's own clients send the source every time, as the one step of `ATOMIC`. The source crosses the regions in the entry anyway, so a digest would save only the
+first hop. It would also add `NOSCRIPT` to the errors that can follow an attempt in doubt. And as a step, a script's error comes inside a reply, so none of the rules for retries
+had to learn of errors that follow a write.

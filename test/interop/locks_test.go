@@ -210,3 +210,24 @@ func runGoLibraries(ctx context.Context, region, address string, report func(str
 		}
 	})
 }
+
+// The manual's two recipes that need no other region are tried in one that is cut off.
+func (c cluster) testTheRecipesForOneRegion(t *testing.T) {
+	us, ap := plain(t, c.addresses["us-2"]), [2]driver{plain(t, c.addresses["ap-2"]), plain(t, c.addresses["ap-3"])}
+	if err := c.Fault(t.Context(), "cut", "ap"); err != nil {
+		t.Fatal(err)
+	}
+	for count := range 4 {
+		expect(t, ap[count%2], "INCR limit:ap:ann:29871", fmt.Sprint(count+1))
+		expect(t, ap[count%2], "EXPIRE limit:ap:ann:29871 120", "1")
+	}
+	expect(t, us, "SET session:{4f1c} ann EX 3600", "OK")
+	expect(t, ap[0], "SET ended:{4f1c} 1 EX 86400", "OK")
+	expect(t, ap[0], "DEL session:{4f1c}", "0")
+	if err := c.Fault(t.Context(), "heal"); err != nil {
+		t.Fatal(err)
+	}
+	for _, send := range []driver{us, ap[1]} {
+		eventually(t, "the session and its end to meet", func() bool { return send("MGET session:{4f1c} ended:{4f1c}") == "[ann 1]" })
+	}
+}

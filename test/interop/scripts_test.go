@@ -20,6 +20,7 @@ func TestScripts(t *testing.T) {
 	t.Run("real", c.testScriptsMatchARealServer)
 	t.Run("levels", c.testAScriptTakesATokenAndAnID)
 	t.Run("libraries", c.testLocksAndLimitersThroughACutAndAKill)
+	t.Run("recipes", c.testTheRecipesForOneRegion)
 }
 
 // No script here has a space. Those that run their arguments take the steps of transactionGrammar.

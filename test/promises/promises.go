@@ -32,7 +32,7 @@ var checkPromises = map[string]string{
 	"follow":       "P110",
 	"feed":         "P130",
 	"sets":         "P140",
-	"transaction":  "P1 P160",
+	"transaction":  "P1 P160 P166",
 	"watch":        "P161",
 	"scan":         "P50",
 	"reserve":      "P1 P100",

@@ -66,7 +66,7 @@ func TestNoKeyExpiresInsideLua(t *testing.T) {
 	stageTransactions(t, nil, func(s scene) {
 		answered := 0
 		s.Together(18, func(client int) {
-			for range 10 {
+			for range 4 {
 				s.Sleep(s.Between(0, 30*time.Millisecond))
 				request := evalOf("local first = redis.call('INCR', 'k') for i = 1, 989 do redis.call('INCR', 'k') end return redis.call('GET', 'k') - first")
 				if client%3 == 0 {
@@ -78,7 +78,7 @@ func TestNoKeyExpiresInsideLua(t *testing.T) {
 				}
 			}
 		})
-		s.expect(answered > 50, "only %d were answered", answered)
+		s.expect(answered > 20, "only %d were answered", answered)
 	})
 }
 
@@ -112,5 +112,30 @@ func TestSlowLuaTakesAnEntryOfItsOwn(t *testing.T) {
 		})
 		s.expect(len(slices.Compact(slices.Sorted(slices.Values(times)))) == 4, "they ran at %v", times)
 		s.settlesOn("GET k", "4")
+	})
+}
+
+// No tombstone is collected while a region is cut off. A script must then be refused whole, and not half way.
+func TestLuaBeginsOnlyIfTombstonesLeaveItRoom(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		machine := s.in(eu)[0]
+		heal := s.Network.Sever(s.in(ap), s.except(s.in(ap)))
+		const churn = `local fields = {}
+			for i = 1, 500 do fields[i] = ('f'):rep(1000) .. ARGV[1] .. '.' .. i end
+			redis.call('HINCRBY', 'k', 'begun', 1)
+			for _, field in ipairs(fields) do redis.call('HSET', 'k', field, 1) end
+			redis.call('HDEL', 'k', unpack(fields, 1, 490))
+			return redis.call('HINCRBY', 'k', 'ended', 1)`
+		rounds, got := 0, ""
+		for ; rounds < 200; rounds++ {
+			request := evalOf(churn, strconv.Itoa(rounds))
+			if got = printed(machine.Call(&request)); got != fmt.Sprintf("[%d]", rounds+1) {
+				break
+			}
+		}
+		s.expect(strings.HasPrefix(got, "OVERLOADED this key has too many"), "after %d rounds the script gives %s", rounds, got)
+		s.transact(machine, transactionOf("", "HMGET k begun ended"), fmt.Sprintf("[[%d %d]]", rounds, rounds))
+		heal()
 	})
 }

@@ -21,6 +21,9 @@ end
 add('%s', -ARGV[2]) add('%s', 1) redis.call('HSET', KEYS[1], '%s', ARGV[1]) add('%s', ARGV[2])`,
 	history.DebitField, history.TurnField, history.AuthorField, history.CreditField)
 
+// transferScript does the same to each of some accounts.
+const transferScript = `for i, key in ipairs(KEYS) do redis.call('SET', key, (redis.call('GET', key) or 0) + ARGV[i]) end`
+
 // AsScript returns the words of a script that does what a command on one key does.
 func AsScript(words []string) []string {
 	return append([]string{"EVAL", forwardingScript, "1", words[1]}, words...)
