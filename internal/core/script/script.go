@@ -15,9 +15,9 @@
 package script
 
 import (
-	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	lua "github.com/yuin/gopher-lua"
 )
@@ -47,7 +47,7 @@ func (c *Cache) Run(input Input, meter *Meter, call Call) []byte {
 	if err != nil {
 		return errorReply("ERR " + err.Error())
 	}
-	r := &run{Context: context.Background(), Meter: meter, call: call, random: seeded(input.Seed)}
+	r := &run{Meter: meter, call: call, random: seeded(input.Seed)}
 	r.keys = listOfWords(input.Keys)
 	r.arguments = listOfWords(input.Arguments)
 	return r.finish(&lua.LFunction{Proto: program, Env: environment})
@@ -55,7 +55,6 @@ func (c *Cache) Run(input Input, meter *Meter, call Call) []byte {
 
 // run is one execution of a script. It is also the interpreter's context, by which the library's functions find it.
 type run struct {
-	context.Context
 	*Meter
 	call            Call
 	keys, arguments *table
@@ -78,6 +77,12 @@ func (r *run) Done() <-chan struct{} {
 	r.step(1 + r.state.GetTop()/valuesPerStep)
 	return nil
 }
+
+// The rest of a context means nothing here. A run has no deadline in real time, and nothing outside can cancel it.
+
+func (*run) Deadline() (time.Time, bool) { return time.Time{}, false }
+func (*run) Err() error                  { return nil }
+func (*run) Value(any) any               { return nil }
 
 // finish runs the main function, and encodes whatever comes of it.
 func (r *run) finish(main *lua.LFunction) (reply []byte) {
