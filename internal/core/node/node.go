@@ -100,8 +100,8 @@ type Limits struct {
 	SpanBytes          int           // the memory of one merge; more writes make a chain of spans
 	ChunkBytes         int           // one piece of a stream, snapshot or copy
 	Requests           int           // requests in progress; more are OVERLOADED
-	BusyPerSecond      int           // commands for a lane's regional logs, from which its rounds are longer
-	CrowdPerSecond     int           // and from which each round's writes also wait to share a sync
+	BusyPerSecond      int           // commands for a node's regional logs, from which its rounds are longer
+	CrowdPerSecond     int           // those for one lane's, from which each round's writes also wait to share a sync
 	CheckpointInterval time.Duration // how often applied state is written out
 	OnceWindow         time.Duration // the least time for which a ONCE id is remembered
 	DeadAfter          time.Duration // the silence after which a node's replicas are rebuilt elsewhere
@@ -109,8 +109,8 @@ type Limits struct {
 	TombstoneGrace     time.Duration // extra time for which a deletion is kept once every region has it
 
 	// Braids lets a pipeline's writes to different shards share a commit, which makes it several times as fast where one lane leads them.
-	// It is off because its last mend has had only minutes on real processes, and bare reads then wait out an election. Turn it on
-	// once both are settled. It must be the same on all of a region's nodes. See journal/pipelined-writes.md.
+	// It is off because a node with several lanes gains little, while its bare reads then wait out an election. Turn it on where
+	// nodes have one lane and take long pipelines of bare writes. It must be the same on all of a region's nodes. See journal/pipelined-writes.md.
 	Braids bool
 	// InSyncSets lets a shard's last machine in a region go on when the other two die together, so that the region's other shards keep
 	// their checkouts. It acts only in regions of five machines or more, where it lengthens a write. It is off until someone who

@@ -58,14 +58,15 @@ type load struct {
 	commands      int // the count at that time
 }
 
-// note takes a count of commands that only grows.
-func (l *load) note(now time.Duration, commands int, limits *Limits) {
+// note takes a count of the lane's commands that only grows. Busy goes by the whole node's, of which each lane has a like share.
+// Otherwise a node with more lanes would keep the light tempo up to so many times the load, and pay for it in each.
+func (l *load) note(now time.Duration, commands, lanes int, limits *Limits) {
 	if now-l.since < loadWindow {
 		return
 	}
 	perSecond := float64(commands-l.commands) / (now - l.since).Seconds()
 	l.crowded = reaches(perSecond, limits.CrowdPerSecond, l.crowded)
-	l.busy = l.crowded || reaches(perSecond, limits.BusyPerSecond, l.busy)
+	l.busy = l.crowded || reaches(perSecond*float64(lanes), limits.BusyPerSecond, l.busy)
 	l.since = now
 	l.commands = commands
 }
@@ -201,7 +202,7 @@ func (p *pacer) release(now time.Duration) {
 }
 
 func (n *Node) tickLoad() {
-	n.pacer.load.note(n.Clock.Elapsed(), n.RegionalCommands, &n.limits)
+	n.pacer.load.note(n.Clock.Elapsed(), n.RegionalCommands, len(n.Lanes()), &n.limits)
 	n.Busy = n.pacer.load.busy
 	n.Peers.SetSpacing(peers.Spacing{Unhurried: n.pacer.tempo().regional, Remote: n.pacer.tempo().strong})
 }

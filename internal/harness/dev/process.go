@@ -98,7 +98,7 @@ func (c *Cluster) spawn(id topology.NodeID) (*process, error) {
 	// every core. With only its share, it queues behind its own fsyncs.
 	// A setting in the environment comes later, and wins.
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(3, 2*runtime.GOMAXPROCS(0)/(len(c.processes)+1)))}, os.Environ()...)
-	command.Env = append(command.Env, fmt.Sprint(host.CoresVariable, "=", max(1, runtime.GOMAXPROCS(0)/len(c.processes))))
+	command.Env = append(command.Env, fmt.Sprint(host.CoresVariable, "=", shareOfCores(len(c.processes))))
 	if c.options.Lanes > 0 {
 		command.Env = append(command.Env, fmt.Sprint(host.LanesVariable, "=", c.options.Lanes))
 	}
@@ -231,4 +231,9 @@ func (c *Cluster) explainExit(id topology.NodeID) error {
 	log = bytes.TrimSpace(log)
 	lastLine := log[bytes.LastIndexByte(log, '\n')+1:]
 	return fmt.Errorf("%s stopped while starting; %s ends with: %s", c.layout.Name(id), c.logPath(id), lastLine)
+}
+
+// shareOfCores rounds to the nearest, since a node may use what the others leave. See journal/one-leader.md for what a second lane gains.
+func shareOfCores(nodes int) int {
+	return max(1, (runtime.GOMAXPROCS(0)+nodes/2)/nodes)
 }
