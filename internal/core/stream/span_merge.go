@@ -31,7 +31,10 @@ const (
 )
 
 // Merges counts those. All of a loop's exchanges share it.
-type Merges struct{ count int }
+type Merges struct {
+	count    int
+	stepping int // those of them that take a processor now
+}
 
 // ownSpan is the one span of its own stream that a leader has in memory.
 type ownSpan struct {
@@ -92,6 +95,8 @@ func (e *Exchange) tickMerge() {
 	}
 	switch {
 	case !e.mayMerge():
+	case e.Merges.stepping > 0 && e.Pace.crowded(e.Clock.Elapsed()):
+		// All at once would take every processor from the clients, and no span could be sent before the last.
 	case wanted:
 		if e.Clock.Since(m.targetSince) >= targetSettles && e.Lease.Close(m.target) >= m.target {
 			e.mergeTo(m.target)
@@ -226,7 +231,9 @@ func (e *Exchange) mayFinishEarlyMerge(target hlc.Timestamp) bool {
 
 func (e *Exchange) stepMerge(own *ownSpan) {
 	ended, stepBytes := false, mergeStepChunks*e.ChunkBytes
-	e.State.ReadLater(func() { ended = own.Step(stepBytes) }, func() {
+	e.Merges.stepping++
+	disk.ScanLater(e.State, func() { ended = own.Step(stepBytes) }, func() {
+		e.Merges.stepping--
 		if e.own == own && !ended {
 			e.stepMerge(own)
 			return
