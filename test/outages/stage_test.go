@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -63,6 +64,7 @@ var (
 // TestMain prints every measurement at the end, where the logs of failed tests do not bury it.
 func TestMain(m *testing.M) {
 	flag.Parse()
+	debug.SetGCPercent(400) // the load shares its machine with the nodes
 	places = make(chan struct{}, *together)
 	outcome := m.Run()
 	slices.SortStableFunc(findings.lines, func(a, b string) int {

@@ -14,12 +14,15 @@ type Carrier interface {
 	Carry(ctx context.Context, region hlc.Region, words []string) Reply
 }
 
-type carried struct {
+// porter is a goroutine that carries one call at a time. Like those of a web server's connections, it lasts, and has a
+// context of its own. A new one for each call would have to grow its stack, and all would wait on one context's lock.
+type porter struct {
+	words chan []string
 	call  *Call
 	reply Reply
 }
 
-// carry gives a call a goroutine of its own, as a server that uses such a library would.
+// carry gives a call a goroutine to itself, as a server that uses such a library would.
 func (l *Loop) carry(call *Call) {
 	request, _, err := l.scanner.scan(call.wire)
 	if err != nil {
@@ -29,11 +32,29 @@ func (l *Loop) carry(call *Call) {
 	for index, word := range request.Elements {
 		words[index] = string(word.Bytes)
 	}
+	if len(l.idlePorters) == 0 {
+		l.addPorter()
+	}
+	last := len(l.idlePorters) - 1
+	chosen := l.idlePorters[last]
+	l.idlePorters = l.idlePorters[:last]
+	chosen.call = call
+	chosen.words <- words
+}
+
+func (l *Loop) addPorter() {
+	p := &porter{words: make(chan []string, 1)}
+	l.porters = append(l.porters, p)
+	l.idlePorters = append(l.idlePorters, p)
 	l.carrying.Go(func() {
-		reply := l.cluster.Carrier.Carry(l.ctx, call.Region, words)
-		l.carriedMutex.Lock()
-		defer l.carriedMutex.Unlock()
-		l.carried = append(l.carried, carried{call, reply})
+		ctx, cancel := context.WithCancel(l.ctx)
+		defer cancel()
+		for words := range p.words {
+			p.reply = l.cluster.Carrier.Carry(ctx, p.call.Region, words)
+			l.carriedMutex.Lock()
+			l.carried = append(l.carried, p)
+			l.carriedMutex.Unlock()
+		}
 	})
 }
 
@@ -42,7 +63,17 @@ func (l *Loop) deliverCarried() {
 	finished := l.carried
 	l.carried = nil
 	l.carriedMutex.Unlock()
-	for index := range finished {
-		finished[index].call.Done(&finished[index].reply)
+	for _, p := range finished {
+		p.call.Done(&p.reply)
+		p.reply = Reply{}
+		l.idlePorters = append(l.idlePorters, p)
 	}
+}
+
+func (l *Loop) dismissPorters() {
+	for _, p := range l.porters {
+		close(p.words)
+	}
+	l.carrying.Wait()
+	l.porters, l.idlePorters, l.carried = nil, nil, nil
 }

@@ -45,10 +45,11 @@ type Loop struct {
 	dialing sync.WaitGroup
 	dialed  chan dialResult
 
-	// These are for a Carrier. carried has the calls that have ended since the last tick.
-	carrying     sync.WaitGroup
-	carriedMutex sync.Mutex
-	carried      []carried
+	// These are for a Carrier. carried has the porters whose calls have ended since the last tick.
+	carrying             sync.WaitGroup
+	carriedMutex         sync.Mutex
+	carried              []*porter
+	porters, idlePorters []*porter
 
 	// Scratch space, kept from tick to tick.
 	polls   []unix.PollFd
@@ -265,7 +266,7 @@ func (l *Loop) remove(c *connection, cause error) []*Call {
 
 func (l *Loop) close() {
 	l.dialing.Wait()
-	l.carrying.Wait()
+	l.dismissPorters()
 	for _, c := range l.connections {
 		c.socket.release()
 	}
