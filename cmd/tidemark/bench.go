@@ -93,6 +93,10 @@ func (f *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	// --skip-books is for data that does not fit in memory, where reading every count first takes minutes and replaces
 	// what the caches hold. It is off because it gives up the audit. --visit-pages sets how often a cart or thread is cold.
 	flags.BoolVar(&o.Shop.SkipBooks, "skip-books", false, "neither read the counts and stock first, nor audit them afterwards")
+	// --untouched keeps the audit without that reading. It is off because the audit finds false losses if it is untrue.
+	// --read-back is off because it takes time and memory. Turn both on for a long run with faults (journal/where-the-time-goes.md).
+	flags.BoolVar(&o.Shop.Untouched, "untouched", false, "with --skip-load: no run has written to the data, so do not read the counts first")
+	flags.BoolVar(&o.Shop.ReadBack, "read-back", false, "afterwards, look for every acknowledged write in every region")
 	flags.Float64Var(&o.Shop.VisitPages, "visit-pages", o.Shop.VisitPages, "mean number of pages after which a shopper leaves")
 	flags.IntVar(&o.Shop.Generators, "generators", 1, "how many generators share this run, or this loading")
 	flags.IntVar(&o.Shop.Generator, "generator", 0, "which of them this is, from 0")
@@ -102,6 +106,8 @@ func (f *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	// larger cluster, as journal/scale-runs.md does. It has no journal entry of its own; see journal/load-generator.md.
 	flags.BoolVar(&o.RouteByShard, "route-by-shard", false, "send each request to the node that CLUSTER SLOTS names, not to any")
 	flags.IntVar(&o.Connections, "connections", o.Connections, "connections from a thread to a node for reads, and as many for writes")
+	// --rotate gains nothing, and is off because it costs the generator more. Turn it on to see what thousands of connections cost a node.
+	flags.BoolVar(&o.Rotate, "rotate", false, "open all those connections and use them in turn, even if some are idle")
 	flags.DurationVar(&o.Tick, "tick", o.Tick, "how often a thread reads and writes its connections")
 	flags.Float64Var(&o.Shop.WorkerRate, "thread-rate", o.Shop.WorkerRate, "most requests a second for one thread")
 }
@@ -141,6 +147,9 @@ func (f *benchFlags) addShopFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Rush.Speed, "rush", 0, "for a while, write this many times as fast and leave out plain reads")
 	flags.DurationVar(&o.Rush.From, "rush-from", 0, "when that begins, counted from the start of the warm-up")
 	flags.DurationVar(&o.Rush.Until, "rush-until", 0, "when it ends")
+	flags.Float64Var(&o.Surge.Speed, "surge", 0, "for a while, send this many times the rate, which may be less than 1")
+	flags.DurationVar(&o.Surge.From, "surge-from", 0, "when that begins, counted from the start of the warm-up")
+	flags.DurationVar(&o.Surge.Until, "surge-until", 0, "when it ends")
 }
 
 func (f *benchFlags) addTargetFlags(command *cobra.Command) {

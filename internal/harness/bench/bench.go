@@ -37,6 +37,7 @@ type Options struct {
 
 	RouteByShard bool          `json:"route_by_shard"`
 	Connections  int           `json:"connections"`
+	Rotate       bool          `json:"rotate,omitempty"`
 	Tick         time.Duration `json:"tick_ns"`
 }
 
@@ -213,6 +214,9 @@ func (r *run) offer(ctx context.Context, rate float64) (*report.Report, error) {
 	recorder.Close()
 	spent := <-measured
 	outcome.Nodes, outcome.GeneratorCPUSeconds, outcome.Wrong = spent.nodes, spent.generator.Seconds(), r.shop.Wrong()
+	if r.Shop.ReadBack {
+		r.readBack(ctx, outcome)
+	}
 	if r.Shop.Generators == 1 && !r.Shop.SkipBooks {
 		audit(ctx, r.shop.Books(), r.cluster, r.Settle, outcome, r.progress)
 	}
@@ -228,6 +232,18 @@ func (r *run) progressPrinter(recorder *report.Recorder) func() {
 			shown = len(timeline)
 		}
 	}
+}
+
+func (r *run) readBack(ctx context.Context, outcome *report.Report) {
+	started := time.Now()
+	keys, wrong, err := r.shop.ReadBack(ctx, r.Settle)
+	if err != nil {
+		outcome.Unaudited = err.Error()
+		return
+	}
+	outcome.Wrong.Add(wrong...)
+	fmt.Fprintf(r.progress, "Read back %d keys in every region in %.1fs, and left out %d carts with a write in doubt.\n",
+		keys, time.Since(started).Seconds(), r.shop.CartsInDoubt())
 }
 
 func audit(ctx context.Context, books shop.Books, cluster *driver.Cluster, settle time.Duration, outcome *report.Report, progress io.Writer) {

@@ -56,7 +56,7 @@ type query struct {
 func (q query) is(verb, kind string) bool { return q.verb == verb && q.kind == kind }
 
 func (q query) writes() bool {
-	reads := []string{"GET", "HGETALL", "XREVRANGE", "MGET", "PTTL", "XFOLLOW", "SMEMBERS", "ZREVRANGE"}
+	reads := []string{"GET", "HGETALL", "XRANGE", "XREVRANGE", "MGET", "PTTL", "XFOLLOW", "SMEMBERS", "ZREVRANGE"}
 	return !slices.Contains(reads, q.verb)
 }
 
@@ -219,6 +219,8 @@ func (f *fake) apply(q query) []byte {
 		added := entry{fmt.Sprint(f.lastID, "-0"), q.arguments[1:]}
 		f.threads[q.key] = append(f.threads[q.key], added)
 		return bulk(added.id)
+	case "XRANGE":
+		return appendEntries(nil, f.threads[q.key])
 	case "XREVRANGE":
 		return newestFirst(f.threads[q.key])
 	}
@@ -250,9 +252,14 @@ func (f *fake) applyToCart(q query) []byte {
 }
 
 func newestFirst(entries []entry) []byte {
-	entries = entries[max(0, len(entries)-20):]
-	reply := resp.AppendArray(nil, len(entries))
-	for _, each := range slices.Backward(entries) {
+	entries = slices.Clone(entries[max(0, len(entries)-20):])
+	slices.Reverse(entries)
+	return appendEntries(nil, entries)
+}
+
+func appendEntries(reply []byte, entries []entry) []byte {
+	reply = resp.AppendArray(reply, len(entries))
+	for _, each := range entries {
 		reply = resp.AppendCommand(resp.AppendBulkString(resp.AppendArray(reply, 2), each.id), each.fields...)
 	}
 	return reply

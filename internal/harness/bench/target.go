@@ -32,7 +32,7 @@ func NewTarget(members []admin.Member) (Target, error) {
 }
 
 func (t *Target) cluster(options Options) *driver.Cluster {
-	cluster := &driver.Cluster{Regions: t.Regions, Tick: options.Tick, Connections: options.Connections}
+	cluster := &driver.Cluster{Regions: t.Regions, Tick: options.Tick, Connections: options.Connections, Rotate: options.Rotate}
 	for _, member := range t.Members {
 		region := slices.Index(t.Regions[:], member.Region)
 		cluster.Addresses[region] = append(cluster.Addresses[region], member.Address)

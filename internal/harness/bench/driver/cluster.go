@@ -23,6 +23,8 @@ type Cluster struct {
 	Tick time.Duration
 	// Connections is how many a loop keeps to a node for each fast lane.
 	Connections int
+	// Rotate opens all of those, and uses them in turn. Otherwise one is opened only when the others are busy.
+	Rotate bool
 	// Carrier, unless nil, takes every call. It may be changed only while no loop runs.
 	Carrier Carrier
 

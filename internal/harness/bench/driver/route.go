@@ -18,6 +18,7 @@ type node struct {
 	// down is set when a connection fails, and cleared when a new one works.
 	down     bool
 	redialAt time.Time
+	turns    [lanes]int
 }
 
 // Send queues a call for the end of this tick.
@@ -69,8 +70,20 @@ func (l *Loop) nodeAt(address string) *node {
 	return found
 }
 
+func (l *Loop) nextInTurn(target *node, lane Lane) *connection {
+	connections := target.connections[lane]
+	if len(connections) < l.cluster.Connections {
+		return l.open(target, lane)
+	}
+	target.turns[lane]++
+	return connections[target.turns[lane]%len(connections)]
+}
+
 // chooseConnection prefers an idle connection, then a new one, then the least busy.
 func (l *Loop) chooseConnection(target *node, lane Lane) *connection {
+	if l.cluster.Rotate && lane != Slow {
+		return l.nextInTurn(target, lane)
+	}
 	var best *connection
 	for _, candidate := range target.connections[lane] {
 		if len(candidate.waiting()) == 0 {

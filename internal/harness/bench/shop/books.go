@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/bench/report"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
 )
 
 // account follows one count that many workers change, each time by one.
@@ -93,7 +94,6 @@ func (b Books) Merge(other Books) {
 // Audit reads every count in every region, until the regions agree on a value
 // that the books allow. Any count still amiss after patience is wrong.
 func (b Books) Audit(ctx context.Context, cluster *driver.Cluster, patience time.Duration) (wrong report.WrongAnswers, err error) {
-	const passGap = 250 * time.Millisecond
 	deadline := time.Now().Add(patience)
 	for amiss := slices.Sorted(maps.Keys(b)); len(amiss) > 0; time.Sleep(passGap) {
 		lastPass, keys := time.Now().After(deadline), amiss
@@ -120,20 +120,14 @@ func (b Books) Audit(ctx context.Context, cluster *driver.Cluster, patience time
 // readEverywhere returns each region's copy of each count, or -1 where it has none.
 func readEverywhere(ctx context.Context, cluster *driver.Cluster, keys []string) ([][hlc.Regions]int64, error) {
 	counts := make([][hlc.Regions]int64, len(keys))
-	var sweeps []*sweep
-	for region := range hlc.Region(hlc.Regions) {
-		sweeps = append(sweeps, &sweep{
-			region: region, level: command.Eventual, count: len(keys),
-			ask: func(index int, call *driver.Call, guarantee driver.Guarantee) {
-				call.Encode(guarantee, "GET", []byte(keys[index]))
-			},
-			got: func(index int, reply *driver.Reply) {
-				counts[index][region] = -1
-				if count, isCount := parseCount(reply.Value); isCount {
-					counts[index][region] = count
-				}
-			},
+	return counts, sweepEverywhere(ctx, cluster, len(keys),
+		func(index int, call *driver.Call, guarantee driver.Guarantee) {
+			call.Encode(guarantee, "GET", []byte(keys[index]))
+		},
+		func(region hlc.Region, index int, value resp.Value) {
+			counts[index][region] = -1
+			if count, isCount := parseCount(value); isCount {
+				counts[index][region] = count
+			}
 		})
-	}
-	return counts, runSweeps(ctx, cluster, sweeps...)
 }

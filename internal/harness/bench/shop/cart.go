@@ -14,6 +14,7 @@ type cart struct {
 	lines []uint64
 	// inDoubt is set for good by a write that may land at any later time.
 	inDoubt bool
+	changed bool // by an acknowledged write
 }
 
 const (
@@ -51,14 +52,9 @@ func (p *page) sawCart(value resp.Value) {
 	defer p.nextErrand()
 	lines := p.shopper.cart.lines
 	found := p.emptyLines(len(lines))
-	for pairs := value.Elements; len(pairs) >= 2; pairs = pairs[2:] {
-		// The checksum covers the field's name, so an intact line has a good one.
-		version, intact := p.versionOf(pairs[0].Bytes, pairs[1])
-		if !intact {
-			return
-		}
-		line, _ := strconv.Atoi(string(pairs[0].Bytes))
-		found[line] = version
+	if !readLines(found, p.key, value) {
+		p.wrong(checkValue, "got %.60v", value)
+		return
 	}
 	if !p.ordered() || p.shopper.cart.inDoubt {
 		return
@@ -71,6 +67,20 @@ func (p *page) sawCart(value resp.Value) {
 			return
 		}
 	}
+}
+
+// readLines notes the version of each line of a cart, and reports whether all are intact.
+func readLines(versions []uint64, key []byte, cart resp.Value) bool {
+	for pairs := cart.Elements; len(pairs) >= 2; pairs = pairs[2:] {
+		// The checksum covers the field's name, so an intact line has a good one.
+		version, intact := unstamp(key, pairs[0].Bytes, pairs[1].Bytes)
+		if !intact {
+			return false
+		}
+		line, _ := strconv.Atoi(string(pairs[0].Bytes))
+		versions[line] = version
+	}
+	return true
 }
 
 func (w *worker) emptyLines(count int) []uint64 {
@@ -96,6 +106,7 @@ func (p *page) changeCart() {
 
 func (p *page) changedCart(resp.Value) {
 	p.shopper.cart.lines[p.line] = p.written
+	p.shopper.cart.changed = true
 	p.readCart()
 }
 
@@ -106,6 +117,7 @@ func (p *page) clearCart() {
 
 func (p *page) clearedCart(resp.Value) {
 	clear(p.shopper.cart.lines)
+	p.shopper.cart.changed = true
 	p.readCart()
 }
 

@@ -117,7 +117,8 @@ func (p *page) placeHold(value resp.Value) {
 
 func (p *page) sendHold(then func(*page, resp.Value)) {
 	p.key = p.uniqueName(p.key, "hold:")
-	p.hold = stamp(p.hold, p.key, nil, p.nextVersion(), p.shop.options.Hold, p.random)
+	p.written = p.nextVersion()
+	p.hold = stamp(p.hold, p.key, nil, p.written, p.shop.options.Hold, p.random)
 	p.send(request{level: command.Strong, write: true, once: true, then: then}, "SET", p.hold, ifAbsent)
 }
 
@@ -127,17 +128,24 @@ func (p *page) confirmHold(value resp.Value) {
 		p.nextErrand()
 		return
 	}
+	if p.shop.options.ReadBack {
+		p.placed = &placedHold{bytes.Clone(p.key), p.written}
+		p.holds = append(p.holds, p.placed)
+	}
+	p.written = p.nextVersion()
 	expected, then := p.hold, (*page).confirmedHold
 	if p.random.IntN(mistakenHoldOdds) == 0 {
 		expected, then = p.hold[1:], (*page).mistookHold
 	}
 	p.send(request{level: command.Strong, write: true, once: true, then: then},
-		"SET", p.stamped(nil, p.nextVersion(), p.shop.options.Hold), ifEqual, expected)
+		"SET", p.stamped(nil, p.written, p.shop.options.Hold), ifEqual, expected)
 }
 
 func (p *page) confirmedHold(value resp.Value) {
 	if value.Kind == resp.Nil {
 		p.wrong(checkHold, "SET IFEQ was refused with the right old value")
+	} else if p.placed != nil {
+		p.placed.version = p.written
 	}
 	p.nextErrand()
 }

@@ -12,6 +12,8 @@ import (
 type seller struct {
 	token   []byte // includes the item's latest write
 	version uint64
+	// listing and price are the versions that were last acknowledged, or zero.
+	listing, price uint64
 	// busy is set during an edit. After a write in doubt it stays set, because
 	// that write could land after a later one and rightly win.
 	busy bool
@@ -115,6 +117,7 @@ func (p *page) claimItem() bool {
 
 func (p *page) wroteListing(resp.Value) {
 	p.sighting().listing = p.written
+	p.shop.sellers[p.item].listing = p.written
 	p.rememberEdit()
 	p.about("price", p.item)
 	p.send(request{level: command.Causal, write: true, then: (*page).wrotePrice, otherwise: (*page).editFailed},
@@ -123,6 +126,7 @@ func (p *page) wroteListing(resp.Value) {
 
 func (p *page) wrotePrice(resp.Value) {
 	p.sighting().price = p.written
+	p.shop.sellers[p.item].price = p.written
 	if p.shop.features != nil {
 		p.shop.features.notePrice(p.item, p.written, p.loop.Now())
 	}

@@ -42,6 +42,10 @@ type Options struct {
 	Features float64 `json:"features_percent,omitempty"`
 	// SkipBooks reads no count before the run and audits none after it, so a count is checked only against what was loaded.
 	SkipBooks bool `json:"skip_books"`
+	// Untouched says that no run has written to the loaded data, so the counts need not be read first.
+	Untouched bool `json:"untouched,omitempty"`
+	// ReadBack keeps what Shop.ReadBack needs, which grows with the run.
+	ReadBack bool `json:"read_back,omitempty"`
 	// VisitPages is the mean number of pages after which a shopper leaves.
 	VisitPages float64 `json:"visit_pages"`
 	// Shares weighs the regions that this generator sends from.
@@ -53,7 +57,10 @@ type Options struct {
 	HotCountRate float64              `json:"hot_count_per_second"`
 	// Reserve, unless zero, has stock sold by reservation. It is for how long the flash sale's buyers reserve theirs.
 	Reserve time.Duration `json:"reserve_ns,omitempty"`
-	Rush    Rush          `json:"rush,omitzero"`
+	// During Rush, only the errands that write are run. That makes a long cut's backlog in a short one.
+	Rush Spell `json:"rush,omitzero"`
+	// During Surge the mix stays the same, as when shoppers are moved to or from a region.
+	Surge Spell `json:"surge,omitzero"`
 
 	// Generator, from zero, is this process's place among the Generators of a run.
 	Generator  int `json:"generator"`
@@ -62,13 +69,14 @@ type Options struct {
 	WorkerRate float64 `json:"worker_rate"`
 }
 
-// Rush is a part of a run in which the errands that write come Speed times as often, and the others are left out.
-// It makes a long cut's backlog in a short one. Its times count from the start of the warm-up.
-type Rush struct {
+// Spell is a part of a run in which pages come Speed times as often. Its times count from the start of the warm-up.
+type Spell struct {
 	Speed float64       `json:"speed"`
 	From  time.Duration `json:"from_ns"`
 	Until time.Duration `json:"until_ns"`
 }
+
+func (s Spell) includes(elapsed time.Duration) bool { return elapsed >= s.From && elapsed < s.Until }
 
 // DefaultOptions returns the standard workload.
 func DefaultOptions() Options {
@@ -99,8 +107,10 @@ func (o *Options) Validate() error {
 		return errors.New("a visit has at least one page")
 	case o.Reserve != 0 && o.Reserve < time.Millisecond:
 		return errors.New("a reservation lasts for at least a millisecond")
-	case o.Rush != Rush{} && (o.Rush.Speed < 1 || o.Rush.Until <= o.Rush.From):
+	case o.Rush != Spell{} && (o.Rush.Speed < 1 || o.Rush.Until <= o.Rush.From):
 		return errors.New("a rush needs a speed of at least 1, and must end after it begins")
+	case o.Surge != Spell{} && (o.Surge.Speed < 0.01 || o.Surge.Until <= o.Surge.From):
+		return errors.New("a surge needs a speed of at least 0.01, and must end after it begins")
 	case o.Features < 0 || o.Features >= 100:
 		return errors.New("the features' percentage must be from 0 to below 100")
 	case o.Features > 0 && (o.StrongPercent > 0 || o.CausalAsEventual):

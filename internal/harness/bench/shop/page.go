@@ -28,6 +28,8 @@ type shopper struct {
 	readyAt time.Time
 	cart    cart
 	seen    [8]sighting
+	// messages has the acknowledged entries of the user's thread, if they are to be read back.
+	messages []command.EntryID
 	// belongings is nil until an errand needs it.
 	belongings *belongings
 }
@@ -54,8 +56,9 @@ type page struct {
 	written uint64 // the version being written, or that of the price just read
 	sold    int32  // how much of the item was known to be sold before the request
 	hold    []byte
-	score   int64     // the item's, after the shopper raised it
-	sent    time.Time // no later than the latest request about the login
+	placed  *placedHold // nil unless holds are to be read back
+	score   int64       // the item's, after the shopper raised it
+	sent    time.Time   // no later than the latest request about the login
 	// reservation is the id of the latest RESERVE, and reserved whether that took any.
 	reservation []byte
 	reserved    bool

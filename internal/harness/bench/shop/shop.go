@@ -38,7 +38,7 @@ type Shop struct {
 	// promotion is the chance that a weaker request is sent as a strong one.
 	promotion float64
 
-	// untouched is true if this generator loaded the data, and so knows all of it.
+	// untouched is true if nobody has written to the data since it was loaded, so that all of it is known.
 	untouched bool
 	// opening is, for each region, a token that includes the loaded data.
 	opening [hlc.Regions][]byte
@@ -47,6 +47,7 @@ type Shop struct {
 	sellers  []*seller
 	// These have an account for each item, then one for the hot key.
 	views, stock []account
+	holds        []*placedHold
 	runs         uint64
 	features     *features // nil unless the options ask for them
 
@@ -62,6 +63,7 @@ func New(options Options, cluster *driver.Cluster) (*Shop, error) {
 	s := &Shop{
 		options:   options,
 		cluster:   cluster,
+		untouched: options.Untouched,
 		namespace: ":" + strconv.FormatUint(options.Seed, 36) + ":",
 		zipf:      newZipf(options.Items, options.Zipf),
 		shoppers:  make([]*shopper, options.Users),
@@ -94,6 +96,9 @@ func (s *Shop) Run(ctx context.Context, rate float64, end time.Time, recorder *r
 		running.Go(func() { failures[index] = each.run(ctx, end, recorder) })
 	}
 	running.Wait()
+	for _, each := range workers {
+		s.holds = append(s.holds, each.holds...)
+	}
 	return errors.Join(failures...)
 }
 
@@ -159,6 +164,7 @@ const (
 	checkFresh    = "a fresh read was too stale"
 	checkSet      = "a set is not as its owner left it"
 	checkRanking  = "a ranking has a wrong score or order"
+	checkKept     = "an acknowledged write is missing"
 	checkBooks    = "the books do not balance"
 )
 

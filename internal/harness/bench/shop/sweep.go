@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/bench/driver"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
 )
 
 const (
@@ -24,6 +25,8 @@ type sweep struct {
 	region hlc.Region
 	level  command.Level
 	count  int
+	// inFlight, if more than the usual, is how many requests are open at once.
+	inFlight int
 	// ask encodes a request. The guarantee's token includes some earlier replies.
 	ask func(index int, call *driver.Call, guarantee driver.Guarantee)
 	got func(index int, reply *driver.Reply)
@@ -38,6 +41,7 @@ func (s *sweep) run(ctx context.Context, cluster *driver.Cluster) error {
 	if s.level == command.Strong {
 		lane, inFlight = driver.Slow, 2048
 	}
+	inFlight = max(inFlight, s.inFlight)
 	loop := driver.NewLoop(cluster)
 	s.tokens = make([][]byte, min(inFlight, s.count))
 	started, finished, progressAt := 0, 0, time.Now()
@@ -75,6 +79,22 @@ func (s *sweep) run(ctx context.Context, cluster *driver.Cluster) error {
 		return fmt.Errorf("%s answered nothing for %v; the last error was %v", cluster.Regions[s.region], sweepPatience, lastError)
 	}
 	return err
+}
+
+// sweepEverywhere makes the same eventual reads in every region. Each region's answers come on a goroutine of their own.
+func sweepEverywhere(
+	ctx context.Context, cluster *driver.Cluster, count int,
+	ask func(index int, call *driver.Call, guarantee driver.Guarantee), got func(hlc.Region, int, resp.Value),
+) error {
+	const inFlight = 8192 // two of the regions may be far from this machine
+	var sweeps []*sweep
+	for region := range hlc.Region(hlc.Regions) {
+		sweeps = append(sweeps, &sweep{
+			region: region, level: command.Eventual, count: count, inFlight: inFlight, ask: ask,
+			got: func(index int, reply *driver.Reply) { got(region, index, reply.Value) },
+		})
+	}
+	return runSweeps(ctx, cluster, sweeps...)
 }
 
 // runSweeps runs sweeps side by side, until all end or one fails.

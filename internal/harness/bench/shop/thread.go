@@ -78,6 +78,9 @@ func (p *page) addMessage(then func(*page, resp.Value)) {
 
 func (p *page) checkNewID(value resp.Value) {
 	id := parseID(value.Bytes)
+	if p.shop.options.ReadBack {
+		p.shopper.messages = append(p.shopper.messages, id)
+	}
 	if compareIDs(id, p.actor.newestMessage) > 0 {
 		p.actor.newestMessage = id
 	} else if p.ordered() {

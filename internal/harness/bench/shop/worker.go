@@ -30,8 +30,8 @@ type worker struct {
 	loop   *driver.Loop
 	random *rand.Rand
 
-	arrivals []*arrivals
-	rushing  bool
+	arrivals         []*arrivals
+	rushing, surging bool
 	// The worker's users are in a page, thinking between pages, or away.
 	thinking, away queue
 	// It edits the items firstItem, firstItem+itemStride, and so on.
@@ -46,6 +46,7 @@ type worker struct {
 	version  uint64
 	samples  []report.Sample
 	starts   []report.Start
+	holds    []*placedHold
 
 	// Scratch space for one request or answer.
 	value, field, once, token []byte
@@ -78,11 +79,11 @@ func (w *worker) run(ctx context.Context, end time.Time, recorder *report.Record
 	}
 	var recordAt time.Time
 	began := time.Now()
-	rush := w.shop.options.Rush
 	return w.loop.Run(ctx, func() bool {
 		now := w.loop.Now()
 		w.moveHotSpot(now)
-		w.rushing = now.Sub(began) >= rush.From && now.Sub(began) < rush.Until
+		w.rushing = w.shop.options.Rush.includes(now.Sub(began))
+		w.surging = w.shop.options.Surge.includes(now.Sub(began))
 		for _, each := range w.arrivals {
 			for ; !each.next.After(now) && each.next.Before(end); each.next = each.next.Add(w.gap(each)) {
 				w.starts = append(w.starts, report.Start{Due: each.next, Late: now.Sub(each.next)})
@@ -104,6 +105,9 @@ func (w *worker) gap(process *arrivals) time.Duration {
 	perSecond := process.perSecond
 	if w.rushing {
 		perSecond *= w.shop.options.Rush.Speed
+	}
+	if w.surging {
+		perSecond *= w.shop.options.Surge.Speed
 	}
 	return time.Duration(w.random.ExpFloat64() / perSecond * float64(time.Second))
 }
