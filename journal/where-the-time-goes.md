@@ -131,3 +131,14 @@ read with a token that named only the loading. One node of that region had by th
 The three examples that were kept each differ by a write that the earlier run could have made. That this was their cause is likely, and not proved.
 On one machine, with `fault lag us-3 2s` and two runs back to back, that generator reported 328 such carts, and the mended one none.
 A run on used data now begins with a write in each region, whose token includes all that came before. No other run on these machines reported a wrong answer.
+
+## The next question
+
+Those runs had no faults and no audit, and came before the three changes above. Processes on one machine cannot lose their power or their disk apart, and a
+region that is cut off there leaves its processors to the others. So, on nine machines of eight cores, with data 20 times the caches, at 3,500 requests a second for each core:
+
+1. Is every acknowledged write kept through a power cut, a destroyed machine, and ten minutes without the busiest region, whose shoppers go to the others?
+2. What do shoppers see meanwhile, and when the region returns?
+3. What do 10,000 connections cost, and what gives out first now?
+
+Only 36 machines can show what forwarding, one slow machine among twelve, and a dead machine's leads do to the rest of a region.
