@@ -86,7 +86,7 @@ func (r *Replica) fenceStrongLog(gaps uint64) {
 // republish starts from the head of the journal, since this region's own mark there may be from a lost history.
 func (r *Replica) republish() {
 	s := &r.resweeper
-	keys, through := r.journalRound(s.checked, s.through)
+	keys, through := r.journalRound(s.checked, s.through, s.through)
 	if len(keys) == 0 {
 		s.published, s.dropped, s.orphaned = true, r.agreed.SweptPast(), !r.agreed.Vouched(r.regional.Whole())
 		s.publishedAt = r.Clock.Elapsed()

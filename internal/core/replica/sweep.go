@@ -16,6 +16,8 @@ const (
 	sweepDelay = 500 * time.Millisecond
 	// A round of housekeeping handles this many keys, so as not to hold up requests.
 	roundKeys = 96
+	// To find them it looks at this many places in the journal, where a hot key may have many in a row.
+	mostExamined = 64 * roundKeys
 	// In a busy lane it handles only this many, so long as that keeps up.
 	gentleRoundKeys = 12
 	// housekeepingPatience bounds one step of a round.
@@ -59,6 +61,7 @@ type sweeper struct {
 	busy               bool
 	// skipped is a past that includes the outcomes which this leader has passed without checking them.
 	skipped hlc.Vector
+	ahead   journalFetch
 }
 
 func (r *Replica) sweep() {
@@ -77,7 +80,8 @@ func (r *Replica) sweep() {
 		s.skipped = r.agreed.SweptPast()
 	}
 	ripe := s.written.follow(r.agreed.Clock(), now, sweepDelay)
-	keys, through := r.journalRound(max(s.checked, r.agreed.SweptBy(r.region)), ripe)
+	after := max(s.checked, r.agreed.SweptBy(r.region))
+	keys, through := r.journalRound(after, r.fetchJournal(after, ripe), ripe)
 	if len(keys) == 0 {
 		return
 	}
@@ -90,8 +94,53 @@ func (r *Replica) sweep() {
 	})
 }
 
-// journalRound returns a round's keys from the part of the journal between two points, and how far they reach.
-func (r *Replica) journalRound(after, limit hlc.Timestamp) (keys [][]byte, through hlc.Timestamp) {
+// journalFetch is the keys that have been sent for, ahead of the sweep.
+type journalFetch struct {
+	through hlc.Timestamp
+	pending *int // a new count for each fetch, since an earlier term's may still end
+}
+
+// fetchJournal sends for the keys of the next rounds, and returns how far the sweep can go without holding up the core.
+// A strong read from another region is in the journal too, and nothing else brings its key into this region's cache.
+func (r *Replica) fetchJournal(after, ripe hlc.Timestamp) (fetched hlc.Timestamp) {
+	tables, ahead := [...]*table.Table{r.agreed.Table(), r.regional.Table()}, &r.sweeper.ahead
+	if !tables[0].Partial() && !tables[1].Partial() {
+		return ripe
+	}
+	if ahead.pending == nil || ahead.through <= after {
+		pending, keys, examined := new(int), 0, 0
+		*ahead = journalFetch{through: after, pending: pending}
+		most := min(roundKeys, tables[0].RoomAhead()/len(tables), tables[1].RoomAhead()/len(tables))
+		var previous []byte
+		r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
+			if written > ripe {
+				return false
+			}
+			ahead.through = written
+			examined++
+			if bytes.Equal(key, previous) {
+				return examined < mostExamined
+			}
+			previous = append(previous[:0], key...)
+			keys++
+			for _, each := range tables {
+				if each.LoadsLittle(key) && !each.Cached(key) {
+					*pending++
+					each.Fetch(r.State, key, func() { *pending-- })
+				}
+			}
+			return keys < most && examined < mostExamined
+		})
+	}
+	if *ahead.pending > 0 {
+		return after
+	}
+	return ahead.through
+}
+
+// journalRound returns a round's keys from the part of the journal between two points, and how far they reach. It goes
+// faster the further it is behind ripe.
+func (r *Replica) journalRound(after, limit, ripe hlc.Timestamp) (keys [][]byte, through hlc.Timestamp) {
 	r.touchJournal(after, limit)
 	examined, effort := 0, 0
 	r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
@@ -104,8 +153,8 @@ func (r *Replica) journalRound(after, limit hlc.Timestamp) (keys [][]byte, throu
 			effort += r.effortToCompare(key)
 		}
 		examined++
-		most := r.roundSize(limit.Sub(written), sweepDelay)
-		return len(keys) < most && examined < 64*roundKeys && effort < table.EntryEffort
+		most := r.roundSize(ripe.Sub(written), sweepDelay)
+		return len(keys) < most && examined < mostExamined && effort < table.EntryEffort
 	})
 	return keys, through
 }

@@ -110,3 +110,28 @@ func TestAnEntryWaitsForKeysThatQueueBehindAnotherLogs(t *testing.T) {
 		s.expect(fetched > keys && read <= fetched/10, "the cores read %d keys, and %d were fetched", read, fetched)
 	})
 }
+
+// A strong read leaves the other regions' copies of its key alone, so nothing but their sweeps needs those.
+func TestTheSweepSendsForColdKeys(t *testing.T) {
+	const keys, readers = 600, 20
+	stageWith(t, 1, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Limits.CacheBytes = 1 << 20
+		shape.Limits.CheckpointInterval = 100 * time.Millisecond
+	}, func(s scene) {
+		value := strings.Repeat("x", 4000)
+		eachKey := func(do func(visitor *visitor, key int)) {
+			s.Together(readers, func(first int) {
+				for key, visitor := first, s.visit(us); key < keys; key += readers {
+					do(visitor, key)
+				}
+			})
+			s.Sleep(3 * time.Second)
+		}
+		eachKey(func(v *visitor, key int) { v.gets(causal, fmt.Sprintf("SET k%d %s", key, value), "OK") })
+		readBefore, fetchedBefore := s.counter(ap, "keys read by the core"), s.counter(ap, "keys fetched")
+		eachKey(func(v *visitor, key int) { v.gets(strong, fmt.Sprint("GET k", key), value) })
+		read, fetched := s.counter(ap, "keys read by the core")-readBefore, s.counter(ap, "keys fetched")-fetchedBefore
+		s.expect(fetched > keys/2 && read <= fetched/10, "the cores read %d keys, and %d were fetched", read, fetched)
+	})
+}
