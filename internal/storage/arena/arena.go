@@ -59,6 +59,8 @@ type Arena struct {
 	liveTiny int
 	added    int // in this epoch
 	epoch    atomic.Uint32
+	// futile is how many bytes have lately been moved only because the keeper would not let them go.
+	futile int
 
 	filled []int // of each segment
 	// expected is the hashes of entries whose slots in the index are on their way from memory.
@@ -238,6 +240,7 @@ func (a *Arena) Put(owner Owner, key, content []byte) {
 		a.kill(hashed, old, found.where)
 	}
 	a.add(hashed, owner, key, content, standing, room)
+	a.futile = max(0, a.futile-futilePerAdded*(headerSize+len(key)+len(content)))
 }
 
 func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, standing standing, room int) {
@@ -271,14 +274,21 @@ func placeOf(segment uint32, offset int) place {
 	return place(segment)*placesInSegment + place(offset/alignment)
 }
 
+// While the keeper lets hardly anything go, a lap costs much and frees little, and takes the few entries that are still
+// to be used. So this many bytes are moved in vain for each that is added, at most. The arena then outgrows
+// what the keeper holds by a quarter. With no additions, a segment is tried again every futileTrims calls of Trim.
+const futilePerAdded, futileTrims = 4, 64
+
 // Trim frees space, a little at a time unless the arena is far over its budget.
 func (a *Arena) Trim() {
 	const slackSegments = 8
 	excess := func() int { return len(a.queue)*a.segmentSize - min(a.budget, 2*a.live+slackSegments*a.segmentSize) }
-	if excess() > 0 && len(a.queue) > 1 {
+	a.futile = max(0, a.futile-a.segmentSize/futileTrims)
+	worthwhile := func() bool { return len(a.queue) > 1 && a.futile < a.segmentSize }
+	if excess() > 0 && worthwhile() {
 		a.emptyOldest()
 	}
-	for rounds := min(len(a.queue), 64); rounds > 1 && excess() > a.budget/16 && len(a.queue) > 1; rounds-- {
+	for rounds := min(len(a.queue), 64); rounds > 1 && excess() > a.budget/16 && worthwhile(); rounds-- {
 		a.emptyOldest()
 	}
 }
@@ -316,6 +326,8 @@ func (a *Arena) vacate(where place) int {
 	default:
 		if keep := a.keeper.Evict(owner, key, content); keep < len(content) {
 			content, standing.credit = content[:keep], useCredit // a stub costs little to keep
+		} else {
+			a.futile += len(e)
 		}
 	}
 	if a.kill(hashed, e, where); len(content) > 0 {

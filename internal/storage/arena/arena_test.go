@@ -93,3 +93,47 @@ func TestWhatIsUsedAgainOutlastsWhatIsUsedInOneBurst(t *testing.T) {
 		}
 	}
 }
+
+// hoarder lets nothing go until it is told to.
+type hoarder struct {
+	relented bool
+	offers   int
+}
+
+func (*hoarder) Gone(arena.Owner) bool { return false }
+
+func (h *hoarder) Evict(_ arena.Owner, _, content []byte) int {
+	h.offers++
+	if h.relented {
+		return 0
+	}
+	return len(content)
+}
+
+func TestEntriesThatCannotGoAreNotMovedAgainAndAgain(t *testing.T) {
+	const budget, size, keys, keysInTurn = 4 << 20, 1000, 12_000, 10
+	keeper := &hoarder{}
+	cache := arena.New(budget, keeper, supply)
+	for number := range keys {
+		cache.Put(1, fmt.Append(nil, number), make([]byte, size))
+		if number%keysInTurn == 0 {
+			cache.Trim()
+		}
+	}
+	if keeper.offers > 5*keys {
+		t.Errorf("%d entries were moved for %d that were added", keeper.offers, keys)
+	}
+	keeper.relented = true
+	for range 200 {
+		cache.Trim()
+	}
+	left := 0
+	for number := range keys {
+		if _, found := cache.Get(1, fmt.Append(nil, number), nil); found {
+			left++
+		}
+	}
+	if left > budget/size {
+		t.Errorf("%d entries remain once all may go", left)
+	}
+}
