@@ -25,9 +25,27 @@ func (m *Map) Succession(shard ShardID) []NodeID {
 	for region := range hlc.Region(hlc.Regions) {
 		if m.SharesLeader(region) {
 			ordered.Rosters[region] = m.Shards[0].Rosters[region]
+		} else if roster := ordered.Rosters[region]; m.swapsFollowers(shard, region) {
+			ordered.Rosters[region] = []NodeID{roster[0], roster[2], roster[1]}
 		}
 	}
 	return ordered.holders(m.Home)
+}
+
+// swapsFollowers is true of every second shard that a node leads. They mostly have the same roster, so without this one
+// neighbour would inherit them all, and have twice its share of the leads and of the clients that go by them.
+// A move's heir stays last, and an earlier release would hand the leads back.
+func (m *Map) swapsFollowers(shard ShardID, region hlc.Region) (swaps bool) {
+	roster := m.Shards[shard].Rosters[region]
+	if m.Gate.Active < version.Fifth || len(roster) != CopiesPerRegion || len(m.Shards[shard].Leaving) > 0 {
+		return false
+	}
+	for index := range m.Shards[:shard] {
+		if m.Shards[index].Rosters[region][0] == roster[0] {
+			swaps = !swaps
+		}
+	}
+	return swaps
 }
 
 // SuccessionIn lists those of a shard's Succession that are in one region.

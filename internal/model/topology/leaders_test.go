@@ -31,3 +31,24 @@ func TestOnlyShardsThatAllHaveTheSameHoldersShareALeader(t *testing.T) {
 		}
 	}
 }
+
+func TestBothFollowersInheritHalfOfALeadersShards(t *testing.T) {
+	var nodes []Node
+	for region := range hlc.Region(hlc.Regions) {
+		nodes = append(nodes, slices.Repeat([]Node{{Region: region}}, 12)...)
+	}
+	layout := New([hlc.Regions]string{"us", "eu", "ap"}, 0, nodes, 120)
+	for active, want := range map[version.Number]int{version.Fourth: 10, version.Fifth: 5} {
+		layout.Gate = Gate{active, active}
+		inherited := map[[2]NodeID]int{}
+		for shard := range ShardID(len(layout.Shards)) {
+			order := layout.SuccessionIn(shard, 1)
+			inherited[[2]NodeID(order)]++
+		}
+		for pair, count := range inherited {
+			if count != want {
+				t.Errorf("at version %d node %d inherits %d shards from node %d, not %d", active, pair[1], count, pair[0], want)
+			}
+		}
+	}
+}
