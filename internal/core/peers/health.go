@@ -21,7 +21,9 @@ const (
 )
 
 const (
-	convalescence = 2 * time.Second
+	// Each relapse doubles a node's convalescence, until it has been Well for the longest. A machine that its
+	// host starves is unwell every few seconds, and would otherwise take all its leads back in between.
+	shortestConvalescence, longestConvalescence = 2 * time.Second, 32 * time.Second
 	// A node is slow if for slowAfter no peer in its region has answered within promptRoundTrip.
 	promptRoundTrip = 60 * time.Millisecond
 	slowAfter       = 400 * time.Millisecond
@@ -31,6 +33,7 @@ type vitals struct {
 	startedAt  time.Duration
 	promptAt   time.Duration
 	unwellAt   time.Duration
+	relapses   int
 	abroad     bool          // it is linked with another region
 	inTouchAt  time.Duration // when last it was, or no neighbour was either
 	isolatedAt time.Duration // when last it seemed cut off from its region, or zero
@@ -104,13 +107,28 @@ func (p *knowledge) tick(complaint string) {
 		complaint = "it hears neither another region nor most of its own"
 	}
 	p.vitals.complaint = complaint
+	if complaint != "" && p.health == Well {
+		p.vitals.fallIll(now)
+	}
 	switch {
 	case complaint != "":
 		p.health, p.vitals.unwellAt = Unwell, now
-	case now-p.vitals.unwellAt < convalescence:
+	case now-p.vitals.unwellAt < p.vitals.convalescence():
 		p.health = Convalescent
 	default:
 		p.health = Well
+	}
+}
+
+func (v *vitals) convalescence() time.Duration { return shortestConvalescence << v.relapses }
+
+func (v *vitals) fallIll(now time.Duration) {
+	wellFor := now - v.unwellAt - v.convalescence()
+	switch {
+	case v.unwellAt == v.startedAt || wellFor > longestConvalescence:
+		v.relapses = 0
+	case v.convalescence() < longestConvalescence:
+		v.relapses++
 	}
 }
 

@@ -32,9 +32,10 @@ type network struct {
 	clocks [3]hlc.Clock
 	skews  [3]time.Duration
 
-	cut      bool // between us and ap
-	inFlight []frame
-	heard    []uint64 // by ap
+	complaint string // of every node
+	cut       bool   // between us and ap
+	inFlight  []frame
+	heard     []uint64 // by ap
 }
 
 func newNetwork(t *testing.T, skews [3]time.Duration) *network {
@@ -65,7 +66,7 @@ func (n *network) run(duration time.Duration) {
 		for id, node := range n.nodes {
 			n.clocks[id].Advance(n.now)
 			node.SetWall(n.wall().Add(n.skews[id]))
-			node.Tick("")
+			node.Tick(n.complaint)
 			node.Flush()
 		}
 		for ; len(n.inFlight) > 0; n.inFlight = n.inFlight[1:] {
