@@ -86,7 +86,7 @@ func (g *Group) awaitsKeys(entry *raftpb.Entry) bool {
 // keysMayBeQueued reports whether the queue of fetches that all the logs share is moving. A log that gave up behind
 // another's would read its keys in the core, which holds up the queue, so that the next gave up too.
 func (g *Group) keysMayBeQueued() bool {
-	const longestInQueue = 2 * time.Second
+	const longestInQueue = 20 * time.Second // after a cut, each of a lane's logs may have 2,000 keys in it
 	wait := &g.member.keys
 	if count := g.Foreseen(); count != wait.foreseen {
 		wait.foreseen, wait.movedAt = count, g.Clock.Elapsed()

@@ -202,9 +202,12 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 			m.Expect(store, r.Blob())
 		}
 	case publishCommand:
-		decodeBasis(r)
+		m.expectReveals(store, decodeBasis(r).Vector)
 		delta := *r
 		expectDelta(store, m.data.table.Expect(store, cell.KeyOf(r)), delta)
+	case coverCommand:
+		r.Stamp()
+		m.expectReveals(store, r.Vector())
 	case bundleCommand:
 		m.expectBundle(store, decodeBundle(r))
 	case lapseCommand, sweepCommand, reclaimCommand:
@@ -229,7 +232,16 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 
 // ExpectEntry implements consensus.Machine.
 func (m *Machine) ExpectEntry(store disk.Store, encoded []byte) {
-	m.streams.eachAdmitted(decodePreamble(encoded).frontier, func(delta wire.Reader) bool {
+	m.streams.beginForecast()
+	m.expectReveals(store, decodePreamble(encoded).frontier)
+}
+
+// expectReveals sends for the keys of the writes that a frontier admits, if the entry that brings it is the next.
+func (m *Machine) expectReveals(store disk.Store, frontier hlc.Vector) {
+	if !m.data.table.Awaiting() {
+		return
+	}
+	m.streams.eachAdmitted(frontier, func(delta wire.Reader) bool {
 		start := delta
 		expectDelta(store, m.data.table.ExpectForeseen(store, cell.KeyOf(&start)), delta)
 		m.data.table.Charge(0, delta.Remaining())

@@ -82,6 +82,7 @@ func (m *Machine) commitBundle(head cell.Delta, keys bundled, past hlc.Vector) {
 }
 
 func (m *Machine) expectBundle(store disk.Store, b Bundle) {
+	m.expectReveals(store, b.Vector)
 	for _, delta := range b.Deltas {
 		expectParts(store, m.data.table.Expect(store, delta.Key), delta.Parts)
 	}

@@ -43,7 +43,8 @@ func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
 		return
 	}
 	c := &m.expected
-	_, _, id := decodeWrite(r, c)
+	_, dependencies, id := decodeWrite(r, c)
+	m.expectReveals(store, dependencies)
 	m.expectedAttempt.DecodeNames(r, id, c)
 	for _, name := range m.expectedAttempt.Names() {
 		m.expectedID = append(append(m.expectedID[:0], byte(m.region)), name...) // as in scoped

@@ -78,7 +78,7 @@ var (
 func New(region hlc.Region, cache *table.Cache, onceWindow time.Duration) *Machine {
 	m := &Machine{region: region}
 	m.data = data{region: region, cache: cache, onceWindow: onceWindow, logVersion: &m.version}
-	m.streams = streams{region: region, into: &m.data}
+	m.streams = streams{region: region, into: &m.data, logVersion: &m.version}
 	m.repair = repair{region: region, data: &m.data, streams: &m.streams}
 	m.spans = spans{region: region, data: &m.data, streams: &m.streams}
 	return m

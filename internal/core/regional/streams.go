@@ -3,6 +3,7 @@ package regional
 import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -11,8 +12,9 @@ import (
 
 // streams holds each origin's writes in their order, and decides when they show.
 type streams struct {
-	region hlc.Region
-	into   revealer
+	region     hlc.Region
+	into       revealer
+	logVersion *version.Number // the machine's
 
 	streamsHeader
 	space  disk.Space
@@ -26,7 +28,9 @@ type streams struct {
 
 	// revealEffort is what the present entry has spent on revealing. That has a share of its own,
 	// so that a drain and the region's clients cannot starve each other.
-	revealEffort table.Effort
+	revealEffort    table.Effort
+	revealedInEntry [hlc.Regions]int
+	forecast        forecast
 
 	// Reused from one call to the next.
 	scratch    wire.Writer

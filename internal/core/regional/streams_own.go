@@ -12,6 +12,7 @@ func (s *streams) beginEntry(term uint64, clock, lease hlc.Timestamp) {
 		s.beginTerm(term)
 	}
 	s.revealEffort = table.Effort{}
+	clear(s.revealedInEntry[:])
 	s.entryClock = clock
 	s.lease = max(s.lease, lease)
 }

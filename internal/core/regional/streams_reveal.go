@@ -4,6 +4,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -42,23 +43,47 @@ func (s *streams) admitting(frontier hlc.Vector) hlc.Vector {
 	return s.admitted.Join(frontier.Meet(s.Closed()).Without(s.region))
 }
 
-// eachAdmitted visits the deltas of the first hidden writes that an entry with this frontier would admit.
-// It visits none while earlier ones are being revealed, since it has visited those already.
+// mostRevealedInEntry is how many writes of one stream an entry may reveal, from version.Fifth. By their effort alone it
+// could take 80,000 small ones. Their keys cannot all be fetched first, and to read them in the core takes minutes.
+const mostRevealedInEntry = 1024
+
+// hasRevealedItsShare reports whether the present entry must leave an origin's next write to a later one.
+func (s *streams) hasRevealedItsShare(origin hlc.Region) bool {
+	return s.revealEffort.Spent() || s.revealedInEntry[origin] >= mostRevealedInEntry && *s.logVersion >= version.Fifth
+}
+
+// forecast is how far the keys have been sent for, of the writes that the next entry will reveal.
+type forecast struct {
+	admitted, through hlc.Vector
+	writes            [hlc.Regions]int
+}
+
+// beginForecast is for the entry that is next to be applied. It also finishes what earlier ones admitted.
+func (s *streams) beginForecast() {
+	s.forecast = forecast{through: revealed(s.positions)}
+	if !s.Revealing() {
+		s.forecast.admitted = s.admitted
+	}
+}
+
+// eachAdmitted visits the deltas of the hidden writes that the entry will reveal once its preamble, or one of its
+// commands, has brought this frontier. It leaves out those that it has visited since beginForecast.
 func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(delta wire.Reader) (more bool)) {
-	const mostVisited = 2048 // of each stream; see Step
-	admitted := s.admitting(frontier)
-	if admitted == s.admitted || s.Revealing() {
+	f := &s.forecast
+	admitted := s.admitting(frontier).Join(f.admitted)
+	if admitted == f.admitted {
 		return
 	}
+	f.admitted = admitted
 	for _, origin := range s.region.Others() {
-		visited := 0
-		s.queues[origin].Read(s.positions[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
+		s.queues[origin].Read(f.through[origin], func(stamp hlc.Timestamp, record []byte) bool {
 			r := wire.NewReader(record)
-			if !decodeStreamed(r).vector.Without(s.region).Within(admitted) {
+			if f.writes[origin] == mostRevealedInEntry || !decodeStreamed(r).vector.Without(s.region).Within(admitted) {
 				return false
 			}
-			visited++
-			return eachDelta(*r, visit) && visited < mostVisited
+			f.through[origin] = stamp
+			f.writes[origin]++
+			return eachDelta(*r, visit)
 		})
 	}
 }
@@ -88,8 +113,9 @@ func (s *streams) reveal(merging bool) {
 	for origin := range hlc.Region(hlc.Regions) {
 		ready[origin] = s.nextReady(origin)
 	}
-	for origin, found := earliest(&ready); found && !s.revealEffort.Spent(); origin, found = earliest(&ready) {
+	for origin, found := earliest(&ready); found && !s.hasRevealedItsShare(origin); origin, found = earliest(&ready) {
 		s.revealWrite(origin, ready[origin][0], merging)
+		s.revealedInEntry[origin]++
 		ready[origin][0] = readyWrite{} // or it would keep a chunk of the queue in memory
 		ready[origin] = ready[origin][1:]
 		if len(ready[origin]) == 0 {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -134,4 +135,43 @@ func TestTheSweepSendsForColdKeys(t *testing.T) {
 		read, fetched := s.counter(ap, "keys read by the core")-readBefore, s.counter(ap, "keys fetched")-fetchedBefore
 		s.expect(fetched > keys/2 && read <= fetched/10, "the cores read %d keys, and %d were fetched", read, fetched)
 	})
+}
+
+// The leader's own steps through a backlog are small, but a request's token can name all of it.
+func TestATokenThatNamesAWholeBacklogDoesNotHaveItReadInTheCore(t *testing.T) {
+	const keys, writers = 12_000, 200
+	for _, line := range []string{"SET other 1", "GET k0"} {
+		t.Run(line, func(t *testing.T) {
+			stageWith(t, 1, func(shape *Shape) {
+				usualLimits(shape)
+				shape.Shards = 1
+				shape.Limits.CacheBytes = 2 << 20
+				shape.Limits.CheckpointInterval = time.Second
+				shape.Limits.SpanWrites = 10 * keys
+			}, func(s scene) {
+				setAll := func(value string) {
+					s.Together(writers, func(first int) {
+						for key, writer := first, s.visit(ap); key < keys; key += writers {
+							writer.gets(causal, fmt.Sprintf("SET k%d %s", key, value), "OK")
+						}
+					})
+				}
+				setAll(strings.Repeat("x", 600))
+				s.Sleep(3 * time.Second)
+				rejoin := s.isolate(s.in(ap)...)
+				setAll("new")
+				last := s.visit(ap)
+				last.gets(causal, "SET k0 last", "OK")
+				before := s.counter(us, "keys read by the core")
+				rejoin()
+				for moved := last.handTo(us); !slices.Contains([]string{"OK", "last"}, moved.ask(causal, line)); {
+					s.expect(s.Now() < time.Minute, "the token is not served")
+					s.Sleep(10 * time.Millisecond)
+				}
+				s.settlesOn(fmt.Sprint("GET k", keys-1), "new")
+				read := s.counter(us, "keys read by the core") - before
+				s.expect(read <= keys/10, "the cores read %d keys", read)
+			})
+		})
+	}
 }
