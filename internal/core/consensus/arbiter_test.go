@@ -46,3 +46,22 @@ func TestAnArbiterNeverBothExcusesAndGrants(t *testing.T) {
 		t.Fatalf("%d grants, and %d excusals from earlier sets", grants, lateExcusals)
 	}
 }
+
+func TestArbitersAreInTwoRacksAndSeldomChange(t *testing.T) {
+	a, b, c, d := recovery.Arbiter{Machine: 1}, recovery.Arbiter{Machine: 2}, recovery.Arbiter{Machine: 3}, recovery.Arbiter{Machine: 4}
+	for name, test := range map[string]struct {
+		running       []candidate
+		present, want []recovery.Arbiter
+	}{
+		"too few":           {[]candidate{{a, ""}}, []recovery.Arbiter{a, b}, nil},
+		"no racks":          {[]candidate{{a, ""}, {b, ""}, {c, ""}}, nil, []recovery.Arbiter{a, b}},
+		"racks":             {[]candidate{{a, "x"}, {b, "x"}, {c, "y"}}, nil, []recovery.Arbiter{a, c}},
+		"both still run":    {[]candidate{{a, "x"}, {b, "y"}, {c, "x"}, {d, "y"}}, []recovery.Arbiter{d, c}, []recovery.Arbiter{d, c}},
+		"one has gone":      {[]candidate{{a, "x"}, {b, "y"}, {c, "x"}}, []recovery.Arbiter{d, c}, []recovery.Arbiter{c, b}},
+		"a rack comes back": {[]candidate{{a, "x"}, {b, "y"}, {c, "x"}}, []recovery.Arbiter{a, c}, []recovery.Arbiter{a, b}},
+	} {
+		if got := chooseArbiters(test.running, test.present); !slices.Equal(got, test.want) {
+			t.Errorf("%s: got %v; want %v", name, got, test.want)
+		}
+	}
+}

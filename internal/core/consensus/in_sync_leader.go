@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// arbitersInSet lets either excuse a member when the other has died with it.
-	arbitersInSet = 2
 	// A member that was late is taken back after a pause, which doubles each time that it is late again within longestReadmission.
 	shortestReadmission = 100 * time.Millisecond
 	longestReadmission  = 10 * time.Second
@@ -107,7 +105,7 @@ func (l *inSyncLeader) wanted(g *Group, present recovery.InSync) (set recovery.I
 	if !g.InSyncSets || g.version < version.Fifth || !registers || !full {
 		return recovery.InSync{}
 	}
-	if set.Arbiters = arbitersFor(g, present); len(set.Arbiters) < arbitersInSet {
+	if set.Arbiters = arbitersFor(g, present); len(set.Arbiters) == 0 {
 		return recovery.InSync{}
 	}
 	set.Members = append(promptFollowers(g), g.member.id)
@@ -128,19 +126,37 @@ func promptFollowers(g *Group) []uint64 {
 	})
 }
 
-// arbitersFor keeps those of the present set that still run, and spreads the shards' others over the region.
-func arbitersFor(g *Group, present recovery.InSync) (arbiters []recovery.Arbiter) {
-	var running []recovery.Arbiter
+// arbitersFor returns the machines that should be a set's arbiters, as far as there are any. It spreads the shards' over the region.
+func arbitersFor(g *Group, present recovery.InSync) []recovery.Arbiter {
+	var running []candidate
 	for index := range g.config.Outsiders {
 		outsider := g.config.Outsiders[(index+int(g.config.Address.Shard))%len(g.config.Outsiders)]
 		if !outsider.Removed && g.Peers.Alive(outsider.Machine) {
-			running = append(running, recovery.Arbiter{Machine: outsider.Machine, Boot: g.Peers.BootOf(outsider.Machine)})
+			running = append(running, candidate{recovery.Arbiter{Machine: outsider.Machine, Boot: g.Peers.BootOf(outsider.Machine)}, outsider.Rack})
 		}
 	}
-	for _, arbiter := range slices.Concat(present.Arbiters, running) {
-		if len(arbiters) < arbitersInSet && slices.Contains(running, arbiter) && !slices.Contains(arbiters, arbiter) {
-			arbiters = append(arbiters, arbiter)
-		}
+	return chooseArbiters(running, present.Arbiters)
+}
+
+// candidate is a process that could be an arbiter.
+type candidate struct {
+	recovery.Arbiter
+	rack string
+}
+
+// chooseArbiters returns two, or none. They are in different racks if that is possible, so that the loss of a rack leaves one
+// to excuse the member that was in it. Within that it keeps the present ones, since a change takes a new set.
+func chooseArbiters(running []candidate, present []recovery.Arbiter) []recovery.Arbiter {
+	if len(running) < 2 {
+		return nil
 	}
-	return arbiters
+	rank := func(c candidate) int {
+		if index := slices.Index(present, c.Arbiter); index >= 0 {
+			return index
+		}
+		return len(present)
+	}
+	slices.SortStableFunc(running, func(a, b candidate) int { return rank(a) - rank(b) })
+	second := max(1, slices.IndexFunc(running, func(c candidate) bool { return c.rack != running[0].rack }))
+	return []recovery.Arbiter{running[0].Arbiter, running[second].Arbiter}
 }
