@@ -44,6 +44,16 @@ They may have *committed* more, which nobody was told and which the founding dis
 | The wait is before applying, not before the reply | A reader at a follower could otherwise see a write that the survivor lacks |
 | Members go by the end of their logs, and a change is proposed only after the excusals | An uncommitted entry that ended the set would otherwise let two members bootstrap without the register, beside a third that claims the old set |
 | An excusal is of one member | Ending the whole set at the first death would leave the next few milliseconds uncovered, and racks do not fail in one instant |
-| Lateness beyond one tick draws on an allowance of 40 ms, which returns at 2% | A plain timeout would wait for ever for a member that is always 30 ms late |
+| Lateness beyond one tick draws on an allowance of 80 ms, which returns at 20% | A plain timeout would wait for ever for a member that is always 30 ms late |
 | A member is taken back only when its round trip is within 5 ms of the other follower's | With a back-off alone, one that lagged by 10 or 30 ms came back every few seconds and delayed a write each time |
 | The leader ends the set when the register has been closed for 1.5 s | Nobody could go on alone in a cut, so nothing should wait |
+| The two arbiters are in different racks | One rack's loss would otherwise take a member and both arbiters of some shard |
+| An arbiter writes a grant to its disk, and lists its processes there | After a power cut none of the named processes is left. `trust-disks` could then not have ended the wait for an absent member in a cut (P37) |
+
+## What failed
+
+We first gave lateness 40 ms, forgave 2% of the time, and backed off for up to 10 s before taking a member back. That held in the simulator and in our own
+script. But the standing check's `two-at-once`, with 15 nodes and 42 recorded clients on four cores, failed three of six rounds: on starved processors members were excused all the time,
+and in the round that we traced the survivor had been out of the set for four seconds. Nothing was lost, and the shard waited as it used to.
+An excusal saves little there, since a machine that stalls already delays the shards that it leads. So the allowance is now 80 ms at 20%, and 120 ms on a follower, which may itself be the slow one.
+The back-off ends at one second.

@@ -137,7 +137,7 @@ func (s *inSync) holdsRead(g *Group, open *round) bool {
 }
 
 // lateness decides when the members have been waited for long enough. Each tick looks for what was already due at the one before,
-// so a wait that is shorter than a tick costs nothing. Longer ones draw on an allowance of one heartbeat, which comes back slowly.
+// so a wait that is shorter than a tick costs nothing. Longer ones draw on an allowance, which comes back slowly.
 // That bounds both a single wait, and the share of the time for which a member that is always a little late can hold up the rest.
 type lateness struct {
 	commit, round uint64 // what was due
@@ -145,8 +145,17 @@ type lateness struct {
 	tickedAt      time.Duration
 }
 
-// forgivenShare is the part of the time, as a divisor, for which members may be late without end.
-const forgivenShare = 50
+// forgivenShare is the part of the time, as a divisor, for which members may be late without end. It is generous, because an excused
+// member is no use if the others die, and a machine that stalls so often already delays the shards that it leads.
+const forgivenShare = 5
+
+// allowance is longer on a follower, which may itself be the slow one, and hears of the leader's excusals.
+func allowance(g *Group) time.Duration {
+	if g.member.leader == g.self {
+		return 2 * g.config.Heartbeat
+	}
+	return 3 * g.config.Heartbeat
+}
 
 // tick has the members excused that are late.
 func (s *inSync) tick(g *Group) {
@@ -156,15 +165,14 @@ func (s *inSync) tick(g *Group) {
 	}
 	passed := now - l.tickedAt
 	l.tickedAt = now
-	l.spent = max(0, l.spent-passed/forgivenShare)
 	late := s.late(g, set)
 	if len(late) == 0 {
+		l.spent = max(0, l.spent-passed/forgivenShare)
 		l.commit, l.round = g.member.progress.commit, g.reads.lastRound
 		return
 	}
-	beat := g.config.Heartbeat
-	l.spent = min(l.spent+min(passed, beat/4), beat) // a longer gap between ticks is this node's own doing
-	if l.spent < beat {
+	l.spent = min(l.spent+min(passed, g.config.Heartbeat/4), allowance(g)) // a longer gap between ticks is this node's own doing
+	if l.spent < allowance(g) {
 		late = slices.DeleteFunc(late, func(voter uint64) bool { return g.Peers.Alive(machineOf(voter)) })
 	}
 	s.excuse(g, late)
@@ -259,6 +267,7 @@ func (s *inSync) noteExcused(set recovery.InSync, members []uint64) {
 	}
 	for _, voter := range members {
 		if slices.Contains(set.Members, voter) && !s.excusals.Covers(set, voter) {
+			s.lateness.spent = 0 // so that the others do not pay for it
 			s.excusals.Members = append(s.excusals.Members, voter)
 		}
 	}

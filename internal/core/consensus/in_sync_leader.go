@@ -12,7 +12,7 @@ import (
 const (
 	// A member that was late is taken back after a pause, which doubles each time that it is late again within longestReadmission.
 	shortestReadmission = 100 * time.Millisecond
-	longestReadmission  = 10 * time.Second
+	longestReadmission  = time.Second
 	// registerPatience outlasts an election in the strong log.
 	registerPatience = 1500 * time.Millisecond
 	// excusalPatience is how long a leader asks in vain before it has the log bootstrapped.
@@ -75,6 +75,11 @@ func (l *inSyncLeader) propose(g *Group, set recovery.InSync) {
 	g.member.leading.swappedAt = g.log.Last().Index + 1 // nothing else may go by the log's end until that has this entry
 	g.propose(w.Bytes)
 	g.Counters["changes of an in-sync set"]++
+	var names []string
+	for _, voter := range set.Members {
+		names = append(names, g.Peers.Name(machineOf(voter)))
+	}
+	g.logger.Info("changing the in-sync set", "members", names)
 }
 
 // giveUp ends a wait for arbiters that have all gone, or that have granted a member's claim. The others are then bootstrapped,

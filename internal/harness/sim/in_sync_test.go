@@ -325,7 +325,7 @@ func TestAMemberThatDiesAsItsRegionIsCutOffHoldsUpNoWrite(t *testing.T) {
 		defer i.isolate(i.in(us)...)()
 		i.cutPower(i.follower(), i.arbiters[0])
 		slowest := i.slowestWrite(i.leader, 3*time.Second)
-		i.expect(slowest < 70*time.Millisecond, "a write took %v", slowest)
+		i.expect(slowest < 110*time.Millisecond, "a write took %v", slowest)
 		i.expect(len(i.inSyncIn(us)) == 0, "a set is kept, though nobody could go on alone: %v", i.inSyncIn(us))
 	})
 }
@@ -367,7 +367,7 @@ func TestAMemberThatStaysALittleLateIsSeldomWaitedFor(t *testing.T) {
 			stageInSync(t, 1, func(i inSync) {
 				i.follower().Lag = lag
 				slowest := i.slowestWrite(i.leader, 2*time.Second)
-				i.expect(slowest < 70*time.Millisecond, "a write took %v", slowest)
+				i.expect(slowest < 110*time.Millisecond, "a write took %v", slowest)
 				leftOut := i.counter(us, leftOutOfSet)
 				slowest = i.slowestWrite(i.leader, 8*time.Second)
 				i.expect(slowest < 10*time.Millisecond && i.counter(us, leftOutOfSet) == leftOut, "it is taken back, and a write took %v", slowest)
