@@ -69,10 +69,9 @@ func TestASecondDeathStopsOnlyWeakerWritesToItsShards(t *testing.T) {
 	await(t, last, "CAUSAL - SET "+key+" again", "OK")
 }
 
-// It cannot be parallel, since the nodes inherit the variable.
 func TestTwoDeathsAtOnceStopOnlyWeakerWritesToTheirShards(t *testing.T) {
-	t.Setenv(host.InSyncSetsVariable, "1")
-	cluster := startDev(t, t.TempDir(), ringNodes)
+	t.Parallel()
+	cluster := startDevWith(t, []string{host.InSyncSetsVariable + "=1"}, t.TempDir(), ringNodes)
 	last, key := cluster.node("us-3").Addr, keyInShard(sharedShard, "k")
 	await(t, last, "CAUSAL - SET "+key+" kept", "OK")
 	awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {
@@ -100,7 +99,7 @@ func TestTwoDeathsAtOnceStopOnlyWeakerWritesToTheirShards(t *testing.T) {
 
 func TestReleasingStoppedShardsLetsTheirRegionCheckOut(t *testing.T) {
 	t.Parallel()
-	cluster := startDev(t, t.TempDir(), ringNodes)
+	cluster := startDevWith(t, []string{host.InSyncSetsVariable + "=0"}, t.TempDir(), ringNodes) // or no shard would stop
 	fails(t, "has not stopped in us", "release", "0", "us", "--dir", cluster.dir)
 	fails(t, "numbered 0 to 9", "release", "10", "us", "--dir", cluster.dir)
 	fails(t, "no region called", "release", "0", "mars", "--dir", cluster.dir)
