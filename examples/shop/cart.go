@@ -15,7 +15,7 @@ var prices = map[string]int64{"cup": 900, "lamp": 12000, "teapot": 4200, "vase":
 
 func stockShelves(ctx context.Context, session *client.Session) error {
 	for product := range prices {
-		if _, err := session.SetIfAbsent(ctx, "stock:"+product, "5"); err != nil {
+		if _, err := session.SetIfAbsent(ctx, stockOf+product, "5"); err != nil {
 			return err
 		}
 	}
@@ -41,7 +41,6 @@ type item struct {
 	Product string
 	Lines   []string
 	Cents   int64 // for all of them
-	Bought  bool
 }
 
 func itemsOf(cart map[string]string) []item {
@@ -59,8 +58,8 @@ func itemsOf(cart map[string]string) []item {
 
 // showShop reads only from this region. The stock that it shows may be old, since it is the checkout that decides.
 func showShop(session *client.Session, r *http.Request) (any, error) {
-	// An order is listed after it has changed the cart and the stock. So read it first, and they will agree with it.
-	orders, err := session.HVals(r.Context(), client.Causal, "orders:"+buyerOf(r))
+	// An order changes the stock as it is listed. So read it first, and the stock will agree with it.
+	orders, err := session.HVals(r.Context(), client.Causal, ordersOf+buyerOf(r))
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +69,7 @@ func showShop(session *client.Session, r *http.Request) (any, error) {
 	}
 	var keys []string
 	for product := range prices {
-		keys = append(keys, "stock:"+product)
+		keys = append(keys, stockOf+product)
 	}
 	stock, err := session.MGet(r.Context(), client.Causal, keys...)
 	return map[string]any{"prices": prices, "stock": stock, "cart": itemsOf(cart), "orders": orders}, err

@@ -10,17 +10,19 @@ import (
 	"github.com/quayside/tidemark/client"
 	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 // A scenario is a checkout of two cups and a teapot.
 type scenario struct {
 	conditions
 	name          string
-	outage        bool  // the crash outlasts the reservations, and then a rival wants the teapot
 	cups, teapots int64 // what it buys if nothing crashes
 }
 
 func TestCheckout(t *testing.T) {
+	t.Setenv(host.ScriptsVariable, "1")
+	t.Setenv(host.SeveralKeysVariable, "1")
 	nodes, err := devtest.Start(t, dev.Options{NodesPerRegion: 1}).Nodes()
 	check(t, err)
 	var regions []*client.Client
@@ -38,11 +40,6 @@ func TestCheckout(t *testing.T) {
 		{name: "in stock", conditions: conditions{stock: plenty}, cups: 2, teapots: 1},
 		{name: "sold out", conditions: conditions{stock: map[string]int64{"cup": 9, "teapot": 0}}},
 		{name: "declined", conditions: conditions{stock: plenty, declined: true}},
-		{name: "one lapses", conditions: conditions{stock: plenty, lapsing: "stock:teapot"}, cups: 2},
-		{
-			name: "long outage", conditions: conditions{stock: map[string]int64{"cup": 9, "teapot": 1}},
-			outage: true, cups: 2, teapots: 1,
-		},
 	} {
 		scenarios.Go(func() {
 			t.Run(s.name, func(t *testing.T) { s.crashAtEveryStep(t, regions) })
@@ -67,46 +64,22 @@ func TestCheckout(t *testing.T) {
 		aDecidedOrderIsNotReportedAsRefused(t, newWorld(t, regions, conditions{stock: plenty}))
 	})
 
-	const firstConfirm = 7 // of an order with one product
+	const firstAfterPlacing = 3
 	t.Run("what is added meanwhile stays in the cart", func(t *testing.T) {
 		w := newWorld(t, regions, conditions{stock: plenty})
 		w.add("ann", "cup")
-		w.run(0, firstConfirm, "ann")
+		w.run(0, firstAfterPlacing, "ann")
 		w.add("ann", "cup")
+		w.run(1, never, "ann") // which finds the line that has been bought
 		w.wakeAll()
 		w.expect(1, 0)
 	})
 
-	t.Run("a slow request reserves for an order that was called off, and crashes", func(t *testing.T) {
-		const firstReserve = 4
-		w := newWorld(t, regions, conditions{stock: plenty})
-		w.add("ann", "cup")
-		w.run(0, firstReserve, "ann")
-		w.run(1, never, "")
-		calledOff, err := w.direct().latest(t.Context(), "ann")
-		check(t, err)
-		w.run(1, never, "ann")
-		_, _, err = w.direct().store.Reserve(t.Context(), "stock:cup", calledOff.ID, 1, reserveFor)
-		check(t, err)
-		w.run(2, never, "")
-		w.expect(1, 0)
-		w.expectSweepsToEnd()
-	})
-
-	t.Run("after a day it asks for a recount", func(t *testing.T) {
-		w := newWorld(t, regions, conditions{stock: plenty, lapsing: "stock:cup"})
-		w.add("ann", "cup")
-		w.run(0, firstConfirm, "ann")
-		o, err := w.direct().latest(t.Context(), "ann")
-		check(t, err)
-		o.Begun = o.Begun.Add(-24 * time.Hour)
-		check(t, w.direct().advance(t.Context(), o, o.State))
-		w.run(1, never, "")
-		w.expect(0, 0)
-		orders := w.orders("ann")
-		if len(orders) != 1 || !slices.Equal(orders[0].Recount, []string{"cup"}) {
-			t.Errorf("the orders are %+v", orders)
-		}
+	t.Run("the largest order", func(t *testing.T) {
+		w := newWorld(t, regions, conditions{stock: map[string]int64{"cup": 999}})
+		w.add("ann", slices.Repeat([]string{"cup"}, mostLines)...)
+		w.run(0, never, "ann")
+		w.expect(mostLines, 0)
 	})
 }
 
@@ -134,19 +107,14 @@ func (s scenario) crash(w *world, steps []string, stopAt int) {
 		w.t.Fatal("the checkout ended before its crash")
 	}
 	var cups, teapots int64
-	firstConfirm := slices.Index(steps, "Confirm")
-	if stopAt >= firstConfirm {
+	if stopAt > slices.Index(steps, "Eval") {
 		cups = s.cups
 		teapots = s.teapots
 	}
-	if s.outage {
-		w.release("ann")
-		w.add("rival", "teapot")
-		w.run(2, never, "rival")
-		teapots = 1 // one of the two has it
-		if stopAt == firstConfirm {
-			cups = 0
-		}
+	// The stock agrees with the orders even before anything has been swept.
+	sold := map[string]int64{"cup": cups, "teapot": teapots}
+	if wrong := w.miscounted(sold); wrong != "" || len(w.orders("ann")) != int(teapots) {
+		w.t.Errorf("there are %d orders. %s", len(w.orders("ann")), wrong)
 	}
 
 	// The sweeps crash too, each a step later than the last and in the next region, until one gets through.
@@ -154,26 +122,12 @@ func (s scenario) crash(w *world, steps []string, stopAt int) {
 		stop++
 	}
 	w.expect(cups, teapots)
-	if w.release("ann") {
-		w.t.Error("the order has left stock reserved")
-	}
-	last, err := w.direct().latest(w.t.Context(), "ann")
-	check(w.t, err)
-	if last.State != closed || w.listed("unfinished") > 0 {
-		w.t.Errorf("the order is %s, and %d are listed as unfinished", last.State, w.listed("unfinished"))
-	}
 
 	// She never had an answer, so she tries again elsewhere.
 	w.run(1, never, "ann")
-	if !s.outage {
-		cups = s.cups
-		teapots = s.teapots
-	}
-	w.expect(cups, teapots)
+	w.expect(s.cups, s.teapots)
 
 	// All the processes that were taken for dead go on from where they were.
 	w.wakeAll()
-	w.expect(cups, teapots)
-	w.expectSweepsToEnd()
-	w.expect(cups, teapots)
+	w.expect(s.cups, s.teapots)
 }

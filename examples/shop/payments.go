@@ -9,7 +9,7 @@ import (
 
 // payments is what a checkout needs of a card processor. The order's id is the idempotency key.
 type payments interface {
-	// authorize sets money aside, unless the card is declined. Like a reservation, that lapses by itself.
+	// authorize sets money aside, unless the card is declined. That lapses by itself.
 	authorize(ctx context.Context, orderID string, cents int64) (approved bool, err error)
 	// capture takes some of that money or none, and frees the rest. A repeat does nothing.
 	capture(ctx context.Context, orderID string, cents int64) error

@@ -11,29 +11,28 @@ import (
 	"github.com/quayside/tidemark/client"
 )
 
-// backlog lists some orders, and fails the read of each once all have been asked for.
+// backlog lists some orders, and fails the first write for each once all have been asked for.
 type backlog struct {
 	store
-	entries []client.Scored
+	orders  map[string]string
 	unasked sync.WaitGroup
 }
 
-func (b *backlog) ZRangeByScore(context.Context, client.Level, string, client.ScoreRange) ([]client.Scored, error) {
-	return b.entries, nil
+func (b *backlog) HGetAll(context.Context, client.Level, string) (map[string]string, error) {
+	return b.orders, nil
 }
 
-func (b *backlog) Get(context.Context, client.Level, string) (string, bool, error) {
+func (b *backlog) HDel(context.Context, client.Level, string, ...string) (int64, error) {
 	b.unasked.Done()
 	b.unasked.Wait()
-	return "", false, client.ErrNoQuorum
+	return 0, client.ErrNoQuorum
 }
 
 func TestASweepTakesItsOrdersAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var b backlog
+		b := backlog{orders: map[string]string{}}
 		for buyer := range 100 {
-			o := order{ID: "id", Buyer: fmt.Sprint(buyer)}
-			b.entries = append(b.entries, client.Scored{Member: o.entry()})
+			b.orders[fmt.Sprint(buyer)] = encode(order{Buyer: fmt.Sprint(buyer)})
 			b.unasked.Add(1)
 		}
 		if err := (checkout{store: &b}).sweep(t.Context()); !errors.Is(err, client.ErrNoQuorum) {

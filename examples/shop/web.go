@@ -106,8 +106,6 @@ func (handle api) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Write([]byte(encode(result)))
 	case refused:
 		http.Error(w, string(reason), http.StatusUnprocessableEntity)
-	case errors.Is(err, errLeftToSweep):
-		http.Error(w, string(errUnderWay), later)
 	case errors.Is(err, client.ErrUnknown):
 		http.Error(w, "We cannot tell yet whether that worked. If it did, it will show here.", later)
 	case errors.Is(err, client.ErrBehind):

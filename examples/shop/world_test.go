@@ -20,7 +20,6 @@ const never = -1
 type conditions struct {
 	stock    map[string]int64
 	declined bool
-	lapsing  string // a key whose reservations lapse before they can be confirmed
 	patience time.Duration
 }
 
@@ -45,7 +44,7 @@ func newWorld(t *testing.T, regions []*client.Client, given conditions) *world {
 	}
 	t.Cleanup(w.running.Wait)
 	for product, count := range w.stock {
-		check(t, w.buyers.Set(t.Context(), client.Strong, w.prefix+"stock:"+product, fmt.Sprint(count)))
+		check(t, w.buyers.Set(t.Context(), client.Strong, w.prefix+stockOf+product, fmt.Sprint(count)))
 	}
 	return w
 }
@@ -63,7 +62,7 @@ func (w *world) add(buyer string, products ...string) {
 // It never gets an earlier process's token, which a crash would have lost.
 func (w *world) run(region, stopAt int, buyer string) []string {
 	p := &process{world: w, session: w.regions[region%3].Session(), stopAt: stopAt, stopped: make(chan struct{})}
-	c := checkout{store: p, payments: p, patience: w.patience, slowest: time.Hour}
+	c := checkout{store: p, payments: p, patience: w.patience}
 	ended := make(chan struct{})
 	w.running.Go(func() {
 		defer close(ended)
@@ -93,23 +92,6 @@ func (w *world) wakeAll() {
 	w.running.Wait()
 }
 
-// expectSweepsToEnd sweeps as if no request could do any more, which must leave no work.
-func (w *world) expectSweepsToEnd() {
-	w.t.Helper()
-	muchLater := w.direct()
-	muchLater.slowest = -lateBy
-	check(w.t, muchLater.sweep(w.t.Context()))
-	if watched, unfinished := w.listed("watched"), w.listed("unfinished"); watched+unfinished > 0 {
-		w.t.Errorf("%d orders are still watched, and %d unfinished", watched, unfinished)
-	}
-}
-
-func (w *world) listed(list string) int64 {
-	count, err := w.regions[1].Session().Fresh(0).ZCard(w.t.Context(), client.Causal, w.prefix+list)
-	check(w.t, err)
-	return count
-}
-
 func (w *world) count(key string) int64 {
 	text, _, err := w.regions[1].Session().Get(w.t.Context(), client.Strong, w.prefix+key)
 	count, bad := strconv.ParseInt(text, 10, 64)
@@ -123,24 +105,6 @@ func (w *world) hash(key string) map[string]string {
 	fields, err := w.regions[1].Session().Fresh(0).HGetAll(w.t.Context(), client.Causal, w.prefix+key)
 	check(w.t, err)
 	return fields
-}
-
-// direct gives the test a checkout of its own, which never stops.
-func (w *world) direct() checkout {
-	return checkout{store: &process{world: w, session: w.regions[1].Session(), stopAt: never}}
-}
-
-// release gives back whatever a buyer's latest order has reserved, as its deadline would, and reports if there was any.
-func (w *world) release(buyer string) (some bool) {
-	c := w.direct()
-	o, err := c.latest(w.t.Context(), buyer)
-	check(w.t, err)
-	for _, item := range o.Items {
-		released, err := c.store.Release(w.t.Context(), "stock:"+item.Product, o.ID)
-		check(w.t, err)
-		some = some || released
-	}
-	return some
 }
 
 // audit checks that each line is in its cart or was bought once, and that just those were paid for.
@@ -157,11 +121,9 @@ func (w *world) audit() map[string]int64 {
 		for _, o := range w.orders(buyer) {
 			for _, item := range o.Items {
 				for _, line := range item.Lines {
-					if item.Bought {
-						places[line]++
-						sold[item.Product]++
-						owed += prices[item.Product]
-					}
+					places[line]++
+					sold[item.Product]++
+					owed += prices[item.Product]
 				}
 			}
 		}
@@ -181,7 +143,7 @@ func (w *world) audit() map[string]int64 {
 }
 
 func (w *world) orders(buyer string) (orders []order) {
-	for _, stored := range w.hash("orders:" + buyer) {
+	for _, stored := range w.hash(ordersOf + buyer) {
 		var o order
 		check(w.t, json.Unmarshal([]byte(stored), &o))
 		orders = append(orders, o)
@@ -193,7 +155,7 @@ func (w *world) orders(buyer string) (orders []order) {
 func (w *world) miscounted(sold map[string]int64) string {
 	var wrong []string
 	for product, first := range w.stock {
-		left := w.count("stock:" + product)
+		left := w.count(stockOf + product)
 		if left+sold[product] != first {
 			wrong = append(wrong, fmt.Sprintf("%s: %d sold and %d left of %d", product, sold[product], left, first))
 		}
@@ -208,6 +170,9 @@ func (w *world) expect(cups, teapots int64) {
 	wrong := w.miscounted(sold)
 	if wrong != "" || sold["cup"] != cups || sold["teapot"] != teapots {
 		w.t.Fatalf("sold %v; want %d cups and %d teapots. %s", sold, cups, teapots, wrong)
+	}
+	if left := w.hash(unfinished); len(left) > 0 {
+		w.t.Errorf("%d orders are unfinished", len(left))
 	}
 }
 

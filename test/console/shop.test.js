@@ -154,7 +154,7 @@ test("a declined card leaves the cart and the stock as they were", async (t) => 
   const page = await visit(await person(t), eu);
   for (let count = 0; count < 5; count++) await add(page, "lamp");
   await press(page, "#checkout");
-  await sees(page, "#orders", "Card declined");
+  await sees(page, "#notice", "Card declined");
   await shows(page, "#cart span", "5 × lamp");
   await sees(page, "#lamp", "5 left");
 });
@@ -216,18 +216,15 @@ test("another region finishes the order of a shop that is killed", async (t) => 
   await add(page, "vase");
   fault("lag", "us-1", "200ms");
   await page.locator("#checkout").click();
-  const lamps = async () => (await (await fetch(`${eu}/buyer/view`)).json()).stock["stock:lamp"];
+  const lamps = async () => (await (await fetch(`${eu}/buyer/view`)).json()).stock["{shop}stock:lamp"];
   for (const deadline = Date.now() + 60_000; (await lamps()) === "5"; ) assert.ok(Date.now() < deadline);
   process.kill(processes.get(us), "SIGKILL");
   fault("heal");
   await sees(page, "#trouble", "does not answer");
   await travel(page, "eu");
 
-  // The kill nearly always comes before the decision, but either outcome must be whole.
-  const order = await page.locator("#orders li").textContent();
-  t.diagnostic(order);
-  const paid = order === "Paid $148.001 × lamp, 1 × vase";
-  assert.ok(paid || order.startsWith("Interrupted"), order);
-  await shows(page, "#cart span", ...(paid ? [] : ["1 × lamp", "1 × vase"]));
-  for (const product of ["#lamp", "#vase"]) await sees(page, product, paid ? "4 left" : "5 left");
+  // The stock went with the order, and the kill nearly always comes before that is finished.
+  await shows(page, "#orders li", "Paid $148.001 × lamp, 1 × vase");
+  await shows(page, "#cart span");
+  for (const product of ["#lamp", "#vase"]) await sees(page, product, "4 left");
 });

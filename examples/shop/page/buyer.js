@@ -17,19 +17,15 @@ function cartRow(item) {
     element("button", { onclick, ariaLabel: `Remove one ${item.Product}` }, "−"));
 }
 
-function orderRow({ Items, Failure }) {
-  const bought = Items.filter((item) => item.Bought);
-  const missed = Items.filter((item) => !item.Bought);
-  return element("li", {}, bought.length ? `Paid ${total(bought)}` : (Failure ?? "Interrupted"),
-    element("small", {}, describe(bought)),
-    element("small", {}, missed.length ? `Not bought or charged: ${describe(missed)}` : ""));
+function orderRow({ Items }) {
+  return element("li", {}, `Paid ${total(Items)}`, element("small", {}, describe(Items)));
 }
 
 let shownStock;
 watch("/buyer/view", ({ prices, stock, cart, orders }) => {
   if (shownStock !== JSON.stringify(stock)) { // or adding to the cart would take the focus from its button
     shownStock = JSON.stringify(stock);
-    const cards = Object.entries(prices).map(([name, cents]) => productCard(name, cents, stock[`stock:${name}`]));
+    const cards = Object.entries(prices).map(([name, cents]) => productCard(name, cents, stock[`{shop}stock:${name}`]));
     $("products").replaceChildren(...cards);
   }
   $("cart").replaceChildren(...cart.map(cartRow));
