@@ -71,7 +71,7 @@ func TestEveryClientConforms(t *testing.T) {
 		runAtOnce(t, drivers, cases{
 			"logins": c.logins, "values": c.values, "conditions": c.conditions, "expiry": c.expiry, "hashes": c.hashes,
 			"sets": c.sets, "scans": c.scans, "threads": c.threads, "feeds": c.feeds, "transactions": c.transactions,
-			"scripts": c.scripts,
+			"scripts": c.scripts, "several keys": c.severalKeys,
 		})
 		inEach(t, pythons, "hosting", c.hosting)
 		t.Run("sessions", func(t *testing.T) { c.handsSessionsOn(t, drivers) })

@@ -46,3 +46,21 @@ func (c *cluster) scripts(t *testing.T, d *driver) {
 	us.call(strong, "eval", "redis.call('INCR', KEYS[1]) return {err = 'NOQUORUM so it says'}", keys).fails("SCRIPT")
 	ap.session(us.token()).call(causal, "get", keys[0]).is(`"13"`)
 }
+
+func (c *cluster) severalKeys(t *testing.T, d *driver) {
+	tag := "{" + keysOf(t)("tag") + "}"
+	from, to := tag+"from", tag+"to"
+	us, ap := c.connect(t, d, "us").session(), c.connect(t, d, "ap").session()
+	us.call(strong, "mSet", object{from: "10", to: "0"}).is("null")
+	us.call(strong, "mSet", object{from: "1", "other": "1"}).fails("CROSSSLOT")
+	us.call(strong, "mSetIfAbsent", object{tag + "new": "1", to: "1"}).is("false")
+	us.call(strong, "mSetIfAbsent", object{tag + "new": "1", tag + "newer": "1"}).is("true")
+
+	take, give := []string{"DECR", from}, []string{"INCR", to}
+	watch := valueOf[object](us.call(strong, "watch", from, to))
+	us.call(strong, "atomicIfUnchanged", watch, take, give).gives("[9 1]")
+	watch = valueOf[object](us.call(strong, "watch", from, to))
+	ap.call(strong, "atomic", give).gives("[2]")
+	us.call(strong, "atomicIfUnchanged", watch, take).is("null")
+	ap.call(strong, "mGet", from, to).is(`["9","2"]`)
+}

@@ -38,8 +38,8 @@ def argument_of(given: Any) -> Any:
             return int(digits)
         case {"member": member, "score": score}:
             return member, score
-        case {"key": key, "state": state}:
-            return tidemark.Watch(key, state)
+        case {"keys": keys, "states": states}:
+            return tidemark.Watch(keys, states)
     return given
 
 

@@ -140,19 +140,30 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
 
 /** Adds the conditional writes, which are strong only. Those that give a boolean tell whether they wrote. */
 export class StrongCommands<Value extends Bytes = string> extends Commands<Value> {
-  /** Runs commands on one key as a transaction. It is retried as any write is, and takes effect once. */
+  /** Runs commands on keys of one slot as a transaction. It is retried as any write is, and takes effect once. */
   async atomic(...steps: Step[]): Promise<StepReply[]> {
     return (await transact(this.sender, steps)) ?? [];
   }
 
-  /** Begins to watch a key. Read it afterwards, in this session, at the causal or strong level. */
-  async watch(key: Bytes): Promise<Watch> {
-    key = owned(key);
-    return { key, state: asText(await this.sender.read(this.level, ["GETWATCH", key])) };
+  /** Writes values of one slot, all at once. */
+  async mSet(values: Fields): Promise<void> {
+    await this.sender.write(this.level, ["MSET", ...Object.entries(values).flat()]);
+  }
+
+  /** Is `mSet`, but writes nothing if any of the keys exists. */
+  async mSetIfAbsent(values: Fields): Promise<boolean> {
+    return asBoolean(await this.sender.write(this.level, ["MSETNX", ...Object.entries(values).flat()]));
+  }
+
+  /** Begins to watch keys of one slot. Read them afterwards, in this session, at the causal or strong level. */
+  async watch(key: Bytes, ...others: Bytes[]): Promise<Watch> {
+    const keys = [key, ...others].map((each) => owned(each));
+    const reply = await this.sender.read(this.level, ["GETWATCH", ...keys]);
+    return { keys, states: (others.length > 0 ? asList(reply) : [reply]).map(asText) };
   }
 
   /**
-   * Is `atomic`, but does nothing and gives null if the key has changed since its `watch`. Begin again from that then,
+   * Is `atomic`, but does nothing and gives null if any key has changed since its `watch`. Begin again from that then,
    * and under a new id if you use `once`. After UNKNOWN, repeat this call with the same watch.
    */
   atomicIfUnchanged(watch: Watch, ...steps: Step[]): Promise<StepReply[] | null> {

@@ -8,10 +8,10 @@ export type Step = readonly Bytes[];
 /** A command that fails as it runs has an error for its reply, and the others take effect all the same. */
 export type StepReply = Reply | TidemarkError;
 
-/** A key as it was at some moment. It is good in any session and region. */
+/** Some keys as they were at one moment. It is good in any session and region. */
 export interface Watch {
-  key: Bytes;
-  state: string;
+  keys: readonly Bytes[];
+  states: readonly string[];
 }
 
 /** A transaction is routed by the first key that a step names. */
@@ -27,10 +27,11 @@ export async function evaluate(sender: Sender, script: Bytes, keys: readonly Byt
   return reply;
 }
 
-/** Gives null if the watched key has changed. */
+/** Gives null if a watched key has changed. */
 export async function transact(sender: Sender, steps: readonly Step[], watch?: Watch): Promise<StepReply[] | null> {
-  const start = watch === undefined ? ["ATOMIC"] : ["ATOMIC", "WATCHED", watch.key, watch.state];
-  const words = start.concat(steps.flatMap((step) => [String(step.length), ...step]));
+  if (watch?.keys.length === 0) throw new TidemarkError("ERR", "the watch must come from watch()");
+  const watched = watch?.keys.flatMap((key, index) => ["WATCHED", key, watch.states[index] ?? ""]) ?? [];
+  const words = ["ATOMIC", ...watched, ...steps.flatMap((step) => [String(step.length), ...step])];
   const key = steps.map(firstKey).find((named) => named !== undefined);
   const replies = (await sender.write("strong", words, key)) as (Reply | Error)[] | null;
   return replies?.map((reply) => (reply instanceof Error ? parseError(reply.message) : reply)) ?? null;

@@ -203,12 +203,7 @@ func TestAPurgeVoidsABundleWhole(t *testing.T) {
 
 // watching returns a transaction with a watch on each of some keys, which are all taken in one request.
 func (s scene) watching(machine *world.Machine, keys []string, lines ...string) command.Request {
-	var names [][]byte
-	for _, key := range keys {
-		names = append(names, []byte(key))
-	}
-	watches := command.Request{Level: strong, Timeout: time.Second}
-	watches.Command, _ = command.ReadEach(command.GetWatch, names)
+	watches := parse(strong, append([]string{"GETWATCH"}, keys...)...)
 	states := strings.Fields(strings.Trim(printed(machine.Call(&watches)), "[]"))
 	words := []string{"ATOMIC"}
 	for index, key := range keys {

@@ -123,7 +123,7 @@ func unsupported(name string, option []byte, reason string) *Error {
 }
 
 // takeKeys leaves a command on one key as ordinary as any other, unless its reply must be a list.
-func (c *Command) takeKeys(keys [][]byte) *Error {
+func (c *Command) takeKeys(keys [][]byte) (err *Error) {
 	if len(keys) == 1 && c.Shape != ValueList {
 		return nil
 	}
@@ -131,6 +131,10 @@ func (c *Command) takeKeys(keys [][]byte) *Error {
 		if err := checkSizes(key, nil); err != nil {
 			return err
 		}
+	}
+	if c.Operation == GetWatch {
+		*c, err = readEach(GetWatch, keys)
+		return err
 	}
 	c.Several = true
 	c.Key = nil

@@ -30,7 +30,7 @@ func ParseStep(words [][]byte) (Step, *Error) {
 	if syntax.step != nil {
 		return parseOwnStep(syntax, words)
 	}
-	if !syntax.Operation.mayBeStep() || syntax.Operation == GetWatch { // only ReadEach makes a step of that
+	if !syntax.Operation.mayBeStep() || syntax.Operation == GetWatch { // only readEach makes a step of that
 		return Step{}, NotAStep(syntax.Name)
 	}
 	var c Command

@@ -224,8 +224,8 @@ func (c *Command) cannotHold(step Command) bool {
 	return writesInRead || watchInWrite || int64(step.LeastVersion()) > c.Number
 }
 
-// ReadEach returns the transaction that runs one read, which has no arguments, on each of some keys.
-func ReadEach(operation Operation, keys [][]byte) (Command, *Error) {
+// readEach returns the transaction that runs one read, which has no arguments, on each of some keys.
+func readEach(operation Operation, keys [][]byte) (Command, *Error) {
 	var t Transaction
 	for _, key := range keys {
 		if err := t.Add(Step{Commands: []Command{{Operation: operation, Key: key}}}); err != nil {

@@ -80,18 +80,12 @@ func (c *connection) parseWatch(call *call, words [][]byte) (err *command.Error)
 		return errSecondKey
 	}
 	for _, key := range fresh {
-		if err := call.request.Parse([][]byte{[]byte("GETWATCH"), key}); err != nil {
-			return err
-		}
 		call.watches = append(call.watches, &watch{key: bytes.Clone(key)})
 	}
-	switch len(fresh) {
-	case 0:
-		err = call.request.Parse([][]byte{[]byte("GETWATCH"), named[0]})
-	case 1:
-	default:
-		call.request.Command, err = command.ReadEach(command.GetWatch, fresh)
+	if len(fresh) == 0 {
+		fresh = named[:1]
 	}
+	err = call.request.Parse(append([][]byte{[]byte("GETWATCH")}, fresh...))
 	call.request.Shape = command.OK
 	return err
 }

@@ -115,24 +115,38 @@ class StrongCommands(Commands[Value]):
     """Adds the conditional writes, which are strong only. Those that give a bool tell whether they wrote."""
 
     def atomic(self, *steps: Sequence[Word]) -> list[Any]:
-        """Runs commands on one key as a transaction. It is retried as any write is, and takes effect once.
+        """Runs commands on keys of one slot as a transaction. It is retried as any write is, and takes effect once.
 
         Each step is a command's words. One that fails as it runs has a TidemarkError for its reply,
         and the others take effect all the same.
         """
         return self._transact(["ATOMIC"], steps) or []
 
-    def watch(self, key: Word) -> Watch:
-        """Begins to watch a key. Read it afterwards, in this session, at the causal or strong level."""
-        return Watch(key, decode(self._read("GETWATCH", key)))
+    def watch(self, key: Word, *others: Word) -> Watch:
+        """Begins to watch keys of one slot. Read them afterwards, in this session, at the causal or strong level."""
+        reply = self._read("GETWATCH", key, *others)
+        return Watch([key, *others], list(map(decode, reply if others else [reply])))
 
     def atomic_if_unchanged(self, watch: Watch, *steps: Sequence[Word]) -> list[Any] | None:
-        """Is atomic, but does nothing and gives None if the key has changed since its watch.
+        """Is atomic, but does nothing and gives None if any key has changed since its watch.
 
         Begin again from watch then, and under a new id if you use once.
         After UnknownError, repeat this call with the same watch.
         """
-        return self._transact(["ATOMIC", "WATCHED", watch.key, watch.state], steps)
+        if not watch.keys:
+            raise ValueError("the watch must come from watch")
+        words: list[Word] = ["ATOMIC"]
+        for key, state in zip(watch.keys, watch.states, strict=True):
+            words += ("WATCHED", key, state)
+        return self._transact(words, steps)
+
+    def mset(self, values: Mapping[str, Word]) -> None:
+        """Writes values of one slot, all at once."""
+        self.write("MSET", *chain.from_iterable(values.items()))
+
+    def mset_if_absent(self, values: Mapping[str, Word]) -> bool:
+        """Is mset, but writes nothing if any of the keys exists."""
+        return bool(self.write("MSETNX", *chain.from_iterable(values.items())))
 
     def eval(self, script: Word, keys: Sequence[Word], *arguments: Word) -> Any:
         """Runs a Lua script on some keys as one operation. It is retried as any write is, and runs once.

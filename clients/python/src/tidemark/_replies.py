@@ -42,10 +42,10 @@ class Reservation(NamedTuple):
 
 
 class Watch(NamedTuple):
-    """A key as it was at some moment. It is good in any session and region."""
+    """Some keys as they were at one moment. It is good in any session and region."""
 
-    key: str | bytes
-    state: str
+    keys: list[str | bytes]
+    states: list[str]
 
 
 def encode(word: str | bytes) -> bytes:
