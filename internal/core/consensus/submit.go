@@ -145,7 +145,7 @@ func (g *Group) Propose() {
 	for len(s.unsent) > 0 && m.leading.inboxBytes < mostUnappliedBytes && g.mayPropose() {
 		var own wire.Writer
 		g.packOwn(&own)
-		g.accept(own.Bytes)
+		g.accept(own.Bytes, sender{})
 	}
 	s.hurried = len(s.unsent) > 0
 	for g.mayPropose() && (s.nudged || g.wholeInInbox() > 0) {
@@ -220,24 +220,28 @@ func (g *Group) onProposal(from topology.NodeID, p proposal) {
 	m := g.member
 	current := latest != 0 && p.id == latest && m.leader == g.self && p.term == m.term
 	if current && m.leading.inboxBytes < mostUnappliedBytes && m.leading.isNew(p) {
-		g.accept(p.commands)
+		g.accept(p.commands, sender{p.id, p.serial})
 	}
 }
 
 type heldCommand struct {
 	packed, command []byte
 	since           time.Duration
+	from            sender
 }
 
+// sender names a follower's proposal. It is zero for the leader's own commands.
+type sender struct{ id, serial uint64 }
+
 // accept queues commands for the next entry, or holds those that must wait.
-func (g *Group) accept(commands []byte) {
+func (g *Group) accept(commands []byte, from sender) {
 	l := &g.member.leading
 	if g.config.Admits == nil {
-		l.queue(heldCommand{packed: commands, since: g.Clock.Elapsed()})
+		l.queue(heldCommand{packed: commands, since: g.Clock.Elapsed(), from: from})
 		return
 	}
 	eachCommand(commands, func(packed, command []byte) {
-		if next := (heldCommand{packed, command, g.Clock.Elapsed()}); g.config.Admits(command) {
+		if next := (heldCommand{packed, command, g.Clock.Elapsed(), from}); g.config.Admits(command) {
 			l.queue(next)
 		} else {
 			l.hold(next)
@@ -281,11 +285,14 @@ func (g *Group) Reconsider() {
 
 // dropLate forgets the commands that have waited in the inbox for so long that their ONCE ids might be
 // forgotten first. To their submitters that is the loss of a frame. One that has begun to go in pieces is left to proposePiece.
+//
+// It also forgets large ones that their submitters have given up. Those send them again, and on a slow log the copies
+// would come faster than they could go, and keep every other command waiting.
 func (g *Group) dropLate() {
 	l := &g.member.leading
 	begun := min(l.proposedBytes, 1)
 	kept := slices.DeleteFunc(l.inbox[begun:], func(waiting heldCommand) bool {
-		late := g.Clock.Since(waiting.since) > peers.LongestStep
+		late := g.Clock.Since(waiting.since) > peers.LongestStep || g.needsPieces(waiting.packed) && g.givenUp(waiting)
 		if late {
 			l.inboxBytes -= len(waiting.packed)
 		}
@@ -451,4 +458,17 @@ func (g *Group) expireSubmissions() {
 	for _, unsent := range dropped {
 		unsent.done(Dropped)
 	}
+}
+
+// givenUp reports whether it is sure that nobody awaits some commands any more.
+func (g *Group) givenUp(waiting heldCommand) bool {
+	if waiting.from != (sender{}) {
+		return waiting.from.serial < g.member.leading.serials[waiting.from.id].oldest
+	}
+	for r := wire.NewReader(waiting.packed); r.More(); r.Blob() {
+		if _, ticket := r.Fixed(), r.Uint(); g.submissions.sent[ticket] != nil {
+			return false
+		}
+	}
+	return true
 }

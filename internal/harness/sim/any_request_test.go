@@ -161,11 +161,7 @@ func TestNoMixOfRequestsStopsAReplica(t *testing.T) {
 	const clients, requestsEach = 12, 400
 	// MIXES=N plays so many seeds, each of which takes a few seconds. Raise it after a change to a command.
 	seeds, _ := strconv.ParseUint(os.Getenv("MIXES"), 10, 64)
-	stageWith(t, max(seeds, 3), withFeed(func(shape *Shape) {
-		shape.NodesPerRegion = 1
-		// In chunks of 200 bytes a log takes ten seconds over one of the largest values, so a few of them outlast any bound on recovery.
-		shape.Limits.ChunkBytes = max(shape.Limits.ChunkBytes, 4<<10)
-	}), func(s scene) {
+	stageWith(t, max(seeds, 3), withFeed(func(shape *Shape) { shape.NodesPerRegion = 1 }), func(s scene) {
 		p := &speller{scene: s, echoes: []string{"0"}}
 		answered := map[command.Operation]bool{}
 		s.Go(func() {
