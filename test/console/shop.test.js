@@ -189,7 +189,7 @@ test("a token from an earlier run is dropped", async (t) => {
 });
 
 test("the stock refuses weaker writes", () => {
-  const reply = execFileSync("redis-cli", ["-p", `${Number(PORT) + 10}`, "DECR", "stock:lamp"], { encoding: "utf8" });
+  const reply = execFileSync("redis-cli", ["-p", `${Number(PORT) + 10}`, "DECR", "{shop}stock:lamp"], { encoding: "utf8" });
   assert.match(reply, /^LEVEL /);
 });
 
