@@ -44,7 +44,6 @@ func replaceCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	r.addFlags(flags, 1_000_000, "1-8", "9-31")
-	flags.IntVar(&r.shards, "shards", 0, "the cluster's shards (default two for each node of a region)")
 	flags.IntSliceVar(&r.rates, "rates", []int{0, 30_000}, "the cluster's requests a second meanwhile")
 	flags.BoolVar(&r.move, "move", false, "with four nodes in a region, drain one and add it again")
 	flags.IntVar(&r.missedWrites, "miss", 0, "keep the node's disk, and rewrite this many listings while it is stopped")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quayside/tidemark/internal/harness/bench"
 	"github.com/quayside/tidemark/internal/harness/bench/report"
@@ -38,6 +40,8 @@ type rig struct {
 	shards    int
 	lanes     int
 	dataFlags string
+	// othersIn, unless empty, is a folder on another disk, for all nodes but the subject. It is only for one node in each region.
+	othersIn string
 }
 
 func (r *rig) addFlags(flags *pflag.FlagSet, items int, subjectCores, otherCores string) {
@@ -47,6 +51,7 @@ func (r *rig) addFlags(flags *pflag.FlagSet, items int, subjectCores, otherCores
 	flags.StringVar(&r.subjectCores, "cores", subjectCores, "the processors of "+subject+", as taskset names them")
 	flags.StringVar(&r.otherCores, "other-cores", otherCores, "those of all other processes")
 	flags.StringVar(&r.dataFlags, "data", "", "more `flags` for tidemark bench that shape the data")
+	flags.IntVar(&r.shards, "shards", 0, "the cluster's shards (default two for each node of a region)")
 	flags.IntVar(&r.lanes, "lanes", 0, "each node's lanes (default by its share of the cores)")
 	flags.StringVar(&r.keep, "keep", "", "keep the cluster in this `folder`, so that it is loaded only once")
 	flags.StringVar(&r.profiles, "profiles", "", "save CPU profiles of "+subject+" in this `folder`")
@@ -89,6 +94,13 @@ func (r *rig) run(ctx context.Context, nodesPerRegion int, measure func(context.
 	if err != nil {
 		return err
 	}
+	if r.othersIn != "" {
+		others, err := r.placeOthers()
+		defer os.RemoveAll(others)
+		if err != nil {
+			return err
+		}
+	}
 	options := dev.Options{Binary: r.path("launcher"), Dir: r.path("data"), NodesPerRegion: nodesPerRegion, Port: r.port, Shards: r.shards, Lanes: r.lanes}
 	r.cluster, err = dev.Start(ctx, options)
 	if err != nil {
@@ -100,6 +112,19 @@ func (r *rig) run(ctx context.Context, nodesPerRegion int, measure func(context.
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+func (r *rig) placeOthers() (folder string, err error) {
+	folder, err = os.MkdirTemp(r.othersIn, "tidemark-large-")
+	if err == nil {
+		err = os.Mkdir(r.path("data"), 0o700)
+	}
+	for _, name := range []string{"eu-1", "ap-1"} {
+		if err == nil {
+			err = errors.Join(os.Mkdir(filepath.Join(folder, name), 0o700), os.Symlink(filepath.Join(folder, name), r.path("data/"+name)))
+		}
+	}
+	return folder, err
 }
 
 func (r *rig) path(name string) string { return filepath.Join(r.folder, name) }
@@ -214,10 +239,34 @@ func (r *rig) loadUnlessKept(ctx context.Context) error {
 	return os.WriteFile(r.path("loaded"), nil, 0o600)
 }
 
-func (r *rig) load(ctx context.Context) error {
-	output, err := exec.CommandContext(ctx, r.binary, r.benchWords("--load-only")...).CombinedOutput()
+func (r *rig) runLoader(ctx context.Context, flags string) ([]byte, error) {
+	output, err := exec.CommandContext(ctx, r.binary, r.benchWords("--load-only "+flags)...).CombinedOutput()
 	if err != nil {
-		return fmt.Errorf("loading: %w: %s", err, output)
+		return nil, fmt.Errorf("loading: %w: %s", err, output[max(0, len(output)-1000):])
+	}
+	return output, nil
+}
+
+// loadAtSubject is for others whose disk is faster. If they took writes too, they would have to keep a long backlog.
+func (r *rig) loadAtSubject(ctx context.Context) error {
+	const generators = 2 // a single one would load in every region
+	began := time.Now()
+	group, ctx := errgroup.WithContext(ctx)
+	for number := range generators {
+		group.Go(func() error {
+			_, err := r.runLoader(ctx, fmt.Sprintf("--regions us --generators %d --generator %d", generators, number))
+			return err
+		})
+	}
+	err := group.Wait()
+	fmt.Printf("loaded %.0f MiB in %.0f s\n", r.storedMiB(subject), time.Since(began).Seconds())
+	return err
+}
+
+func (r *rig) load(ctx context.Context) error {
+	output, err := r.runLoader(ctx, "")
+	if err != nil {
+		return err
 	}
 	marks := [][2]int{{0, 0}}
 	for line := range strings.Lines(string(output)) {

@@ -56,6 +56,7 @@ func serveCommand() *cobra.Command {
 	flags := command.Flags()
 	s.addFlags(flags, 2_000_000, "1-3", "4-31")
 	flags.StringArrayVar(&s.programs, "program", nil, "a `LABEL COMMAND` for the subject to run in place of the binary; several take turns")
+	flags.StringVar(&s.othersIn, "others-in", "", "keep the other two nodes' data in this `folder`, such as /dev/shm; not with --keep")
 	flags.IntVar(&s.otherCacheMiB, "other-cache-mib", 2048, "the other nodes' cache_mib")
 	flags.IntSliceVar(&s.rates, "rates", []int{11000, 22000, 33000, 44000}, "requests a second; 0 only loads")
 	flags.IntSliceVar(&s.slowRates, "slow-rates", []int{11000}, "requests a second on the slow disk")
@@ -124,7 +125,9 @@ func (s *serving) loadOnce(ctx context.Context) error {
 			err = s.restart(ctx, name)
 		}
 	}
-	if err == nil {
+	if err == nil && s.othersIn != "" {
+		err = s.loadAtSubject(ctx)
+	} else if err == nil {
 		err = s.load(ctx)
 	}
 	if err != nil {
