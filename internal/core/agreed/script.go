@@ -1,6 +1,8 @@
 package agreed
 
 import (
+	"time"
+
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -24,6 +26,20 @@ func (t *transaction) runWithScripts(steps []command.Step) []byte {
 		RecordOf: t.inHand.turnTo, Run: t.run,
 	}
 	reply := scripts.RunSteps(steps)
-	t.inHand.record.Handle(scripts.Effort())
+	t.inHand.record.Handle(scripts.Meter().Effort())
+	m.outcome.ScriptsCost = scripts.Meter().Took()
 	return reply
+}
+
+// ScriptsCost estimates a command's scripts by their last runs. None is negligible, so each has a ration to pay for what it turns out to cost.
+func (m *Machine) ScriptsCost(c *command.Command) (cost time.Duration) {
+	if !c.HasScript() {
+		return 0
+	}
+	for _, step := range c.Steps() {
+		if step.Script != nil {
+			cost += max(evaluate.Negligible, m.compiled.Took(step.Script.Source))
+		}
+	}
+	return cost
 }

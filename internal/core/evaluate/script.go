@@ -2,7 +2,6 @@ package evaluate
 
 import (
 	"strconv"
-	"time"
 
 	"github.com/quayside/tidemark/internal/core/script"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -14,9 +13,6 @@ import (
 
 // This file runs the steps of a transaction that has scripts. Nobody can tell beforehand what those will do, so from
 // the first script on each command is held to the transaction's limits as it comes, and gets an error past them.
-
-// scriptCost is about what a short script takes.
-const scriptCost = 20 * time.Microsecond
 
 // A script begins only if tombstones leave each key that it may write so much room, or else all the room that it has.
 const (
@@ -33,11 +29,10 @@ var (
 	replyPong         = resp.AppendSimple(nil, "PONG")
 )
 
-// The operations that stand for a script's keys are never run, and have only a cost.
+// The operations that stand for a script's keys are never run.
 func init() {
-	cost := func(*table.Record, *command.Command) time.Duration { return scriptCost }
-	reads[command.ScriptReads] = read{answer: func([]byte, *table.Record, *command.Command) []byte { return replyNotStrong }, estimate: cost}
-	writes[command.ScriptWrites] = write{apply: func(*Writer, *command.Command) []byte { return replyNotStrong }, held: cost}
+	reads[command.ScriptReads] = read{answer: func([]byte, *table.Record, *command.Command) []byte { return replyNotStrong }}
+	writes[command.ScriptWrites] = write{apply: func(*Writer, *command.Command) []byte { return replyNotStrong }}
 }
 
 // CrowdsScripts returns the reply Crowded if a script would soon fail for tombstones, which pass by themselves, or else nil.
@@ -75,8 +70,8 @@ type Scripts struct {
 	commands, work, addedBytes int
 }
 
-// Effort returns what the interpreter has done, as table.Effort counts.
-func (s *Scripts) Effort() int { return s.meter.Effort() }
+// Meter returns what the interpreter has done.
+func (s *Scripts) Meter() *script.Meter { return &s.meter }
 
 // RunSteps is the function of the same name, for steps that may be scripts.
 func (s *Scripts) RunSteps(steps []command.Step) []byte {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
@@ -32,4 +34,11 @@ func (r *Replica) holdsAtBarrier(c *Call) bool {
 func (r *Replica) outdated(c *Call, view agreed.RegionView, bringsWrites bool) bool {
 	changed := func(key []byte) bool { return r.regional.Record(key).Vector() != view.OthersShown[string(key)] }
 	return c.Watching() && !bringsWrites && (r.regional.Record(c.Key).Vector() != view.Shown || slices.ContainsFunc(c.otherKeys, changed))
+}
+
+// chargeScripts has a call's ration pay for whatever its scripts cost beyond its price, as those that are new to the node may.
+func (r *Replica) chargeScripts(c *Call, cost time.Duration) {
+	if cost > c.price {
+		r.Rations.of(c.Request, c.price).spend(cost - c.price)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/parse"
@@ -18,10 +19,24 @@ const mostCachedBytes = 128 << 10
 
 // Cache keeps compiled scripts, which saves time and changes no result. The zero value is empty.
 type Cache struct {
-	programs map[string]*lua.FunctionProto
+	programs map[string]*program
 	bytes    int
 	// charged has the sources that have been run since BeginEntry. Unlike the rest, it is the same on every replica.
 	charged map[string]bool
+}
+
+type program struct {
+	code *lua.FunctionProto
+	// took is about how long its last run did.
+	took time.Duration
+}
+
+// Took returns about how long a script's last run did, or zero if that is not known. Replicas may differ in this.
+func (c *Cache) Took(source []byte) time.Duration {
+	if known := c.programs[string(source)]; known != nil {
+		return known.took
+	}
+	return 0
 }
 
 // BeginEntry must be called before each entry of a log.
@@ -45,29 +60,31 @@ func Check(source []byte) error {
 	return err
 }
 
-func (c *Cache) compile(source []byte) (*lua.FunctionProto, error) {
-	if program := c.programs[string(source)]; program != nil {
-		return program, nil
+func (c *Cache) compile(source []byte, meter *Meter) (*program, error) {
+	if known := c.programs[string(source)]; known != nil {
+		return known, nil
 	}
-	program, err := compile(source)
+	meter.missedBytes += len(source)
+	code, err := compile(source)
 	if err != nil {
 		return nil, err
 	}
 	const leastBytes = 256
 	size := max(len(source), leastBytes)
 	if c.programs == nil || c.bytes+size > mostCachedBytes {
-		c.programs = map[string]*lua.FunctionProto{}
+		c.programs = map[string]*program{}
 		c.bytes = 0
 	}
-	c.programs[string(source)] = program
+	compiled := &program{code: code}
+	c.programs[string(source)] = compiled
 	c.bytes += size
-	return program, nil
+	return compiled, nil
 }
 
 // refusal is the panic by which the rewriter rejects a script.
 type refusal string
 
-func compile(source []byte) (program *lua.FunctionProto, err error) {
+func compile(source []byte) (code *lua.FunctionProto, err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -82,13 +99,13 @@ func compile(source []byte) (program *lua.FunctionProto, err error) {
 	}
 	chunk, err := parse.Parse(bytes.NewReader(source), chunkName)
 	if err == nil {
-		program, err = lua.Compile(new(rewriter).block(chunk), chunkName)
+		code, err = lua.Compile(new(rewriter).block(chunk), chunkName)
 	}
 	if err != nil {
 		return nil, compileError(err.Error())
 	}
-	dropArgTables(program)
-	return program, nil
+	dropArgTables(code)
+	return code, nil
 }
 
 func compileError(reason string) error {
@@ -96,9 +113,9 @@ func compileError(reason string) error {
 }
 
 // dropArgTables keeps the interpreter from making one of its own tables for Lua 5.0's variable "arg".
-func dropArgTables(program *lua.FunctionProto) {
-	program.IsVarArg &^= lua.VarArgNeedsArg
-	for _, inner := range program.FunctionPrototypes {
+func dropArgTables(code *lua.FunctionProto) {
+	code.IsVarArg &^= lua.VarArgNeedsArg
+	for _, inner := range code.FunctionPrototypes {
 		dropArgTables(inner)
 	}
 }

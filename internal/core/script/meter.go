@@ -2,6 +2,7 @@ package script
 
 import (
 	"fmt"
+	"time"
 
 	lua "github.com/yuin/gopher-lua"
 )
@@ -22,7 +23,11 @@ const (
 )
 
 // Meter counts what the scripts of one transaction have used. The zero value has counted nothing.
-type Meter struct{ steps, bytes, compiledBytes int }
+type Meter struct {
+	steps, bytes int
+	// compiledBytes counts the sources that the entry is charged for, and missedBytes those that this replica had to compile.
+	compiledBytes, missedBytes int
+}
 
 // exhausted is the panic that ends a script at a limit. No script can catch it.
 type exhausted string
@@ -33,7 +38,14 @@ var (
 )
 
 // Effort returns the work so far, as the bytes that a table could go through in that time.
-func (m *Meter) Effort() int { return 64*m.steps + m.bytes + 1024*m.compiledBytes }
+func (m *Meter) Effort() int { return m.effortWith(m.compiledBytes) }
+
+// Took returns about how long that was on this replica. It is for admitting requests, and must change no state.
+func (m *Meter) Took() time.Duration {
+	return time.Duration(m.effortWith(m.missedBytes)) * time.Nanosecond
+}
+
+func (m *Meter) effortWith(sourceBytes int) int { return 64*m.steps + m.bytes + 1024*sourceBytes }
 
 func (m *Meter) step(count int) {
 	m.steps += count

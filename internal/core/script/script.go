@@ -43,14 +43,17 @@ type Input struct {
 // Run returns a script's reply in RESP2. That is an error if the script fails, or passes the meter's limits.
 func (c *Cache) Run(input Input, meter *Meter, call Call) []byte {
 	c.charge(input.Source, meter)
-	program, err := c.compile(input.Source)
+	compiled, err := c.compile(input.Source, meter)
 	if err != nil {
 		return errorReply("ERR " + err.Error())
 	}
 	r := &run{Meter: meter, call: call, random: seeded(input.Seed)}
 	r.keys = listOfWords(input.Keys)
 	r.arguments = listOfWords(input.Arguments)
-	return r.finish(&lua.LFunction{Proto: program, Env: environment})
+	before := meter.Took()
+	reply := r.finish(&lua.LFunction{Proto: compiled.code, Env: environment})
+	compiled.took = meter.Took() - before
+	return reply
 }
 
 // run is one execution of a script. It is also the interpreter's context, by which the library's functions find it.

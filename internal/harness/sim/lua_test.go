@@ -139,3 +139,36 @@ func TestLuaBeginsOnlyIfTombstonesLeaveItRoom(t *testing.T) {
 		heal()
 	})
 }
+
+// A ration is a quarter of the time, and each of these scripts counts for 8 ms. If they all have one source, they are
+// known for slow, and so hold up no quick one.
+func TestAFloodOfSlowLuaIsRationed(t *testing.T) {
+	const slow, flood = "local s = ('x'):rep(8e6) return 1 -- ", time.Second
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		machine := s.in(eu)[0]
+		for _, varied := range []bool{false, true} {
+			s.transact(machine, evalOf(slow), "[1]")
+			ran, slowest, end := 0, time.Duration(0), s.Now()+flood
+			s.Together(12, func(client int) {
+				for s.Now() < end {
+					request, began := evalOf(slow), s.Now()
+					if client == 0 {
+						request = evalOf("return 2")
+					} else if varied {
+						request = evalOf(fmt.Sprint(slow, client, began))
+					}
+					switch printed(machine.Call(&request)) {
+					case "[1]":
+						ran++
+					case "[2]":
+						slowest = max(slowest, s.Now()-began)
+					}
+				}
+			})
+			s.expect(10 < ran && ran < 70, "%d slow scripts ran, with varied sources: %v", ran, varied)
+			s.expect(varied || slowest < 150*time.Millisecond, "a quick script took %v", slowest)
+			s.Sleep(time.Second)
+		}
+	})
+}
