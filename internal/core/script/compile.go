@@ -15,6 +15,7 @@ import (
 const chunkName = "user_script"
 
 // mostCachedBytes bounds the sources in a Cache. Their code takes some tens of times that.
+// It is well above what one entry can run, so that no entry compiles a script over and over.
 const mostCachedBytes = 128 << 10
 
 // Cache keeps compiled scripts, which saves time and changes no result. The zero value is empty.
@@ -27,6 +28,7 @@ type Cache struct {
 
 type program struct {
 	code *lua.FunctionProto
+	err  error // in its place
 	// took is about how long its last run did.
 	took time.Duration
 }
@@ -60,25 +62,22 @@ func Check(source []byte) error {
 	return err
 }
 
-func (c *Cache) compile(source []byte, meter *Meter) (*program, error) {
+func (c *Cache) compile(source []byte, meter *Meter) *program {
 	if known := c.programs[string(source)]; known != nil {
-		return known, nil
+		return known
 	}
 	meter.missedBytes += len(source)
 	code, err := compile(source)
-	if err != nil {
-		return nil, err
-	}
 	const leastBytes = 256
 	size := max(len(source), leastBytes)
 	if c.programs == nil || c.bytes+size > mostCachedBytes {
 		c.programs = map[string]*program{}
 		c.bytes = 0
 	}
-	compiled := &program{code: code}
+	compiled := &program{code: code, err: err}
 	c.programs[string(source)] = compiled
 	c.bytes += size
-	return compiled, nil
+	return compiled
 }
 
 // refusal is the panic by which the rewriter rejects a script.

@@ -2,6 +2,7 @@ package script
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -10,6 +11,7 @@ import (
 // The globals that rewritten code calls. No script can spell their names.
 const (
 	boundOperator     = "(bound)"
+	closureOperator   = "(closure)"
 	constructOperator = "(construct)"
 	joinOperator      = "(join)"
 	sameOperator      = "(same)"
@@ -50,6 +52,7 @@ func init() {
 		"(%)":             modulo,
 		"(^)":             func(r *run) int { return r.returnNumber(r.power(r.operand(1), r.operand(2))) },
 		boundOperator:     bound,
+		closureOperator:   noteClosure,
 		constructOperator: construct,
 		joinOperator:      join,
 		sameOperator:      (*run).count,
@@ -154,6 +157,25 @@ func weigh(r *run) int {
 	}
 	return r.returns(r.argument(1))
 }
+
+// upvaluesPerStep is for the interpreter's list of open upvalues. It goes through all of that for each variable that a new
+// closure captures, and whenever a function or a block ends.
+const upvaluesPerStep = 32
+
+// noteClosure charges for a closure that has just been made, and returns it.
+func noteClosure(r *run) int {
+	closure := r.argument(1).(*lua.LFunction)
+	r.forgetClosedUpvalues()
+	r.step(2 + len(closure.Upvalues)/4 + 2*len(closure.Upvalues)*(len(r.open)+len(closure.Upvalues))/upvaluesPerStep)
+	for _, upvalue := range closure.Upvalues {
+		if !upvalue.IsClosed() && !slices.Contains(r.open, upvalue) {
+			r.open = append(r.open, upvalue)
+		}
+	}
+	return r.returns(closure)
+}
+
+func (r *run) forgetClosedUpvalues() { r.open = slices.DeleteFunc(r.open, (*lua.Upvalue).IsClosed) }
 
 func join(r *run) int {
 	pieces := make([]string, r.count())

@@ -64,11 +64,36 @@ func (w *rewriter) noteConstant(node ast.PositionHolder, text string) {
 	}
 }
 
-func (w *rewriter) block(statements []ast.Stmt) []ast.Stmt {
-	for index, statement := range statements {
-		statements[index] = w.statement(statement)
+func (w *rewriter) block(statements []ast.Stmt) (rewritten []ast.Stmt) {
+	for _, statement := range statements {
+		for _, plain := range withoutDefinitions(statement) {
+			rewritten = append(rewritten, w.statement(plain))
+		}
 	}
-	return statements
+	return rewritten
+}
+
+// withoutDefinitions spells "function f" and "local function f" as the assignments that they stand for.
+func withoutDefinitions(statement ast.Stmt) []ast.Stmt {
+	assignment := func(target, function ast.Expr) ast.Stmt {
+		return placed(&ast.AssignStmt{Lhs: []ast.Expr{target}, Rhs: []ast.Expr{function}}, statement)
+	}
+	switch s := statement.(type) {
+	case *ast.FuncDefStmt:
+		target := s.Name.Func
+		if target == nil {
+			target = placed(&ast.AttrGetExpr{Object: s.Name.Receiver, Key: placed(&ast.StringExpr{Value: s.Name.Method}, s)}, s)
+			s.Func.ParList.Names = slices.Insert(s.Func.ParList.Names, 0, "self")
+		}
+		return []ast.Stmt{assignment(target, s.Func)}
+	case *ast.LocalAssignStmt:
+		// Only this tells it from "local f = function", which the compiler would make recursive too.
+		if isDefinition := s.LastLine() != 0; isDefinition {
+			declaration := placed(&ast.LocalAssignStmt{Names: s.Names}, s)
+			return []ast.Stmt{declaration, assignment(placed(&ast.IdentExpr{Value: s.Names[0]}, s), s.Exprs[0])}
+		}
+	}
+	return []ast.Stmt{statement}
 }
 
 func (w *rewriter) statement(statement ast.Stmt) ast.Stmt {
@@ -80,11 +105,10 @@ func (w *rewriter) statement(statement ast.Stmt) ast.Stmt {
 		return throughTemporaries(s)
 	case *ast.LocalAssignStmt:
 		w.list(s.Exprs)
-		keepOutOfScope(s)
 	case *ast.FuncCallStmt:
 		s.Expr = w.expression(s.Expr)
 	case *ast.DoBlockStmt:
-		w.block(s.Stmts)
+		s.Stmts = w.block(s.Stmts)
 	case *ast.WhileStmt:
 		testInBody(s)
 		s.Stmts = w.loopBody(s, s.Stmts)
@@ -93,8 +117,8 @@ func (w *rewriter) statement(statement ast.Stmt) ast.Stmt {
 		s.Condition = w.condition(s.Condition)
 	case *ast.IfStmt:
 		s.Condition = w.condition(s.Condition)
-		w.block(s.Then)
-		w.block(s.Else)
+		s.Then = w.block(s.Then)
+		s.Else = w.block(s.Else)
 	case *ast.NumberForStmt:
 		s.Init = w.loopBound(s.Init)
 		s.Limit = w.loopBound(s.Limit)
@@ -104,10 +128,6 @@ func (w *rewriter) statement(statement ast.Stmt) ast.Stmt {
 		w.list(s.Exprs)
 		s.Exprs = asOneCall(s, s.Exprs)
 		s.Stmts = w.loopBody(s, s.Stmts)
-	case *ast.FuncDefStmt:
-		s.Name.Func = w.expression(s.Name.Func)
-		s.Name.Receiver = w.expression(s.Name.Receiver)
-		w.expression(s.Func)
 	case *ast.ReturnStmt:
 		w.list(s.Exprs)
 	case *ast.BreakStmt:
@@ -119,7 +139,7 @@ func (w *rewriter) statement(statement ast.Stmt) ast.Stmt {
 
 func (w *rewriter) loopBody(loop ast.Stmt, body []ast.Stmt) []ast.Stmt {
 	before := w.functions
-	w.block(body)
+	body = w.block(body)
 	if w.functions > before {
 		w.nodes += 16 // the preface has a function too
 	}
@@ -203,7 +223,8 @@ func (w *rewriter) expression(expression ast.Expr) ast.Expr {
 		e.Expr = w.expression(e.Expr)
 	case *ast.FunctionExpr:
 		w.functions++
-		w.block(e.Stmts)
+		e.Stmts = w.block(e.Stmts)
+		return callOperator(closureOperator, e, e)
 	}
 	return expression
 }

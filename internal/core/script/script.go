@@ -43,9 +43,9 @@ type Input struct {
 // Run returns a script's reply in RESP2. That is an error if the script fails, or passes the meter's limits.
 func (c *Cache) Run(input Input, meter *Meter, call Call) []byte {
 	c.charge(input.Source, meter)
-	compiled, err := c.compile(input.Source, meter)
-	if err != nil {
-		return errorReply("ERR " + err.Error())
+	compiled := c.compile(input.Source, meter)
+	if compiled.err != nil {
+		return errorReply("ERR " + compiled.err.Error())
 	}
 	r := &run{Meter: meter, call: call, random: seeded(input.Seed)}
 	r.keys = listOfWords(input.Keys)
@@ -65,6 +65,8 @@ type run struct {
 	// state is the interpreter of the innermost protected call, and depth counts those calls.
 	state *lua.LState
 	depth int
+	// open has every upvalue that is open, and perhaps some that have closed since.
+	open []*lua.Upvalue
 	// throwing is the value of an error that this package is raising.
 	throwing lua.LValue
 	// calling means that a command is running. A panic is then none of the script's, and must not be hidden.
@@ -78,6 +80,10 @@ type thrown struct{ value lua.LValue }
 func (r *run) Done() <-chan struct{} {
 	const valuesPerStep = 32
 	r.step(1 + r.state.GetTop()/valuesPerStep)
+	if len(r.open) >= upvaluesPerStep {
+		r.forgetClosedUpvalues()
+		r.step(len(r.open) / upvaluesPerStep)
+	}
 	return nil
 }
 

@@ -35,17 +35,6 @@ func throughTemporaries(s *ast.AssignStmt) ast.Stmt {
 	return placed(&ast.DoBlockStmt{Stmts: append([]ast.Stmt{declaration}, assignments...)}, s)
 }
 
-// keepOutOfScope deals with "local f = function", which the compiler takes for "local function f" and so makes recursive.
-// The parser gives a last line only to the latter.
-func keepOutOfScope(s *ast.LocalAssignStmt) {
-	if len(s.Names) != 1 || len(s.Exprs) != 1 || s.LastLine() != 0 {
-		return
-	}
-	if _, isFunction := s.Exprs[0].(*ast.FunctionExpr); isFunction {
-		s.Names = append(s.Names, "(unused)")
-	}
-}
-
 // loopPreface returns the statements with which a loop's body must begin.
 //
 // A jump back to another jump goes astray, and a local that is set to nil is merged with one before the loop. So a body
@@ -60,7 +49,8 @@ func loopPreface(loop ast.Stmt, hasClosures bool) []ast.Stmt {
 		return preface
 	}
 	use := placed(&ast.ReturnStmt{Exprs: []ast.Expr{placed(&ast.IdentExpr{Value: first}, loop)}}, loop)
-	return append(preface, declare(second, &ast.FunctionExpr{ParList: &ast.ParList{}, Stmts: []ast.Stmt{use}}))
+	closure := placed(&ast.FunctionExpr{ParList: &ast.ParList{}, Stmts: []ast.Stmt{use}}, loop)
+	return append(preface, declare(second, callOperator(closureOperator, loop, closure)))
 }
 
 // testInBody moves a loop's condition behind its preface, since a condition too may begin with a jump.

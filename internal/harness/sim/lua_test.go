@@ -167,7 +167,7 @@ func TestAFloodOfSlowLuaIsRationed(t *testing.T) {
 				}
 			})
 			s.expect(10 < ran && ran < 70, "%d slow scripts ran, with varied sources: %v", ran, varied)
-			s.expect(varied || slowest < 150*time.Millisecond, "a quick script took %v", slowest)
+			s.expect(varied || slowest < 70*time.Millisecond, "a quick script took %v", slowest)
 			s.Sleep(time.Second)
 		}
 	})

@@ -12,7 +12,8 @@ import (
 // for each of its KEYS, which is never run. Those tell all that deals with a transaction's keys, such as rights, slots
 // and offers, which keys the script may use and whether it may write them.
 
-// MaxScriptBytes bounds a script's source, which every replica compiles and every entry carries.
+// MaxScriptBytes bounds a script's source, and those of one transaction's different scripts together.
+// Every replica may have to compile them all in one event.
 const MaxScriptBytes = 32 << 10
 
 // Script is the rest of such a step.
@@ -36,8 +37,9 @@ var (
 )
 
 var (
-	errUndeclaredKey = Errorf(Invalid, "a script may use only the keys in KEYS")
-	errRefusedInCall = Errorf(Invalid, "this command is past a limit, or has an option that is not supported; "+
+	errScriptsTooLarge = Errorf(Invalid, "the different scripts of one transaction may have only %d bytes together", MaxScriptBytes)
+	errUndeclaredKey   = Errorf(Invalid, "a script may use only the keys in KEYS")
+	errRefusedInCall   = Errorf(Invalid, "this command is past a limit, or has an option that is not supported; "+
 		"send it outside a script to see which")
 )
 

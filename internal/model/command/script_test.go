@@ -60,3 +60,13 @@ func TestWhatScriptsMayCallIsPinned(t *testing.T) {
 		t.Errorf("the digest is %s, and %s is pinned", got, pinned)
 	}
 }
+
+func TestATransactionsDifferentScriptsShareOneLimit(t *testing.T) {
+	step := func(letter string) string { return " 3 EVAL " + strings.Repeat(letter, MaxScriptBytes/2) + " 0" }
+	if _, err := Parse(split("ATOMIC" + strings.Repeat(step("a")+step("b"), 10))); err != nil {
+		t.Errorf("repeats of two scripts give %v", err)
+	}
+	if _, err := Parse(split("ATOMIC" + step("a") + step("b") + " 3 EVAL c 0")); err != errScriptsTooLarge {
+		t.Errorf("a third gives %v", err)
+	}
+}

@@ -38,12 +38,13 @@ type Transaction struct {
 	Watches []Watch
 	steps   [][]byte
 	keys    [][]byte
+	sources map[string]bool // of its scripts
 	size    transactionSize
 	writes  bool
 	least   version.Number
 }
 
-type transactionSize struct{ commands, bytes, words int }
+type transactionSize struct{ commands, bytes, words, sourceBytes int }
 
 // Bytes returns about how much memory the steps take.
 func (t *Transaction) Bytes() int { return t.size.bytes }
@@ -65,13 +66,26 @@ func (t *Transaction) Add(step Step) *Error {
 	for _, c := range step.Commands {
 		size.words += 1 + len(c.Arguments)
 	}
+	newSource := step.Script != nil && !t.sources[string(step.Script.Source)]
+	if newSource {
+		size.sourceBytes += len(step.Script.Source)
+	}
 	if step.Script != nil {
 		size.words += len(step.Script.Arguments)
+	}
+	if size.sourceBytes > MaxScriptBytes {
+		return errScriptsTooLarge
 	}
 	if size.commands > MaxSteps || size.bytes > MaxCommandBytes || size.words > MaxWords {
 		return errTransactionTooLarge
 	}
 	t.size = size
+	if newSource {
+		if t.sources == nil {
+			t.sources = map[string]bool{}
+		}
+		t.sources[string(step.Script.Source)] = true
+	}
 	t.steps = append(t.steps, encoded)
 	t.writes = t.writes || step.Script != nil // which only a log runs
 	for _, c := range step.Commands {
