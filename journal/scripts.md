@@ -51,10 +51,10 @@ I expected the trouble to be in the library. Random programs, compared with Redi
 - `break` from an inner block leaves its upvalues open.
 
 Reading the compiler then showed four more shapes that looked unsafe: an assignment to several locals, a jump back to a jump, a generic `for` with fewer than three
-values, and a load of nil that is merged across a label. `workarounds.go` keeps each from it. After that 20,000 programs agreed.
+values, and a load of nil that is merged across a label. The rewriter keeps each from it. After that 20,000 programs agreed.
 
 An interpreter of our own over gopher-lua's syntax tree would need none of those, and would be little longer than the rewriter. It was not built, so that claim is untested.
-It is the way to go if a tester finds more such mistakes, and must then come before version 5 is released, since the count of steps would change.
+It is the way to go if more such mistakes turn up, and must then come before version 5 is released, since the count of steps would change.
 
 ## What keeps results the same
 
@@ -71,22 +71,32 @@ All of this is from four cores of a busy Xeon, shared by nine nodes. [The manual
 A script that releases a lock takes about 30 µs and allocates 21 KB, most of it for a fresh interpreter. To reuse one would save much of that, but a
 mistake of the compiler could then read what an earlier script had left in a register, and replicas differ in that. So each run gets a new one.
 
-`BenchmarkRunaways` times 47 scripts that each spend their steps in one way. They first ranged up to 75 ms, and the dearest functions were then charged more.
+`BenchmarkRunaways` times about 50 scripts that each spend their steps in one way. They first ranged up to 75 ms, and the dearest functions were then charged more.
 Compiling was worse than running: 32 KiB of long sums took 770 ms, since the compiler tries to fold each again at every level. Hence the bound on a script's nodes.
 
 At first an entry counted every script as compiled, at 128 bytes of effort for each byte. A library's script of 2 KB would have filled an entry after 64 runs,
 while four of the slowest to compile could share one. Now each source counts eight times as much, but once in an entry.
 
-Clients sent a script that runs out of steps, back to back for 6 s, while others wrote to the same shard:
+A tester then found two things that the meter had missed, and both held every replica for seconds. The interpreter keeps its open upvalues in one list, and goes through it for
+each variable that a closure captures. And 400 large scripts in one transaction kept evicting each other from the cache. I had timed one script at a time, and had read the
+instructions but not the helpers that they call. Now open upvalues are counted, and a transaction's different sources share the limit of one. The same scripts take 70 to 120 ms
+from the client, round trip included, and the worst transaction that is still allowed took 370 ms.
 
-| such clients | causal writes, p50 / p99 | strong writes, p50 / p99 | errors of those writes |
-| ---: | ---: | ---: | ---: |
-| 1 | 2.4 / 46 ms | 76 / 145 ms | 0 |
-| 20 | 3.1 / 119 ms | 191 / 333 ms | 0 |
-| 500 | 2.8 / 371 ms | 387 / 1,198 ms | 0 |
+### Floods
 
-Strong writes were back at 44 to 47 ms within a second each time. Admission still takes every script for a short one, so a flood is slowed only by the entries' share.
-Charging a user for the steps that her last scripts took would be the next thing to try.
+At first every script was admitted as a short one, and only an entry's share held back slow ones. Now a node [rations](rations.md) a script by what its last run took, which every
+replica knows. One that is new to the node pays the difference afterwards, so changing the source each time holds up only that user's own short requests.
+
+Clients sent a script that runs out of steps, back to back for 6 s, while others wrote to the same shard. These are the others' p50 / p99 in milliseconds, from one run of each:
+
+| such clients | causal writes, before | after | strong writes, before | after | a short script at the same node, before | after |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 3.3 / 85 | 2.4 / 49 | 91 / 274 | 66 / 137 | 124 / 282 | 79 / 198 |
+| 20 | 3.5 / 178 | 2.4 / 38 | 233 / 465 | 64 / 105 | 383 / 1,095 | 84 / 149 |
+| 500 | 3.8 / 383 | 2.8 / 54 | 505 / 1,015 | 71 / 190 | 10 of 12 refused | 93 / 222 |
+
+The flood's own excess now gets only `OVERLOADED`, where before some got `UNKNOWN`. A ration is kept by the node that takes the request, so a flood through all nine
+nodes would get nine times as much. That was not measured.
 
 ## The oracle
 
