@@ -57,3 +57,13 @@ script. But the standing check's `two-at-once`, with 15 nodes and 42 recorded cl
 and in the round that we traced the survivor had been out of the set for four seconds. Nothing was lost, and the shard waited as it used to.
 An excusal saves little there, since a machine that stalls already delays the shards that it leads. So the allowance is now 80 ms at 20%, and 120 ms on a follower, which may itself be the slow one.
 The back-off ends at one second.
+
+An independent test on real processes found no loss and no wrong answer, but three waits that were worse than with no set.
+
+| history | harm | rule |
+| --- | --- | --- |
+| A cut begins while the survivor registers. All three go on in the cut, the survivor dies, and the heal shows a founding that only it knew | The other two counted as left behind, with one machine dead | The survivor promises its own founding's term, so the next bootstrap lists it and outranks it |
+| The same cut, and one of the two returns | The survivor waited 10 s for the register | It gives the attempt up when the register closes |
+| All five processes stop, a cut begins, and four start | The shard waited for the heal, against P33 | Arbiters keep their processes and grants in the memento too |
+
+A lone voter beside a vacant slot records no such promise, so we expect that it can still meet the first history. That was not tried.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
@@ -50,7 +51,7 @@ func decodeRuling(r *wire.Reader) ruling {
 // docket is what an arbiter keeps for one shard.
 type docket struct {
 	latest ruling
-	// lastGranted is the latest set in which it has granted anything. Recorded is that as the disk has it, and recording as it will.
+	// lastGranted is the latest set in which it has granted anything. Recorded is the latest that this process has written, and recording that it has begun to.
 	lastGranted, recorded, recording raftlog.Point
 }
 
@@ -92,16 +93,15 @@ type Arbiter struct {
 	record  arbiterRecord
 }
 
-// Tick keeps the arbiter's record on the disk.
-func (a *Arbiter) Tick(h *Host) { a.record.open(h) }
+// Tick keeps the arbiter's record, for the lane's shards.
+func (a *Arbiter) Tick(h *Host, shards iter.Seq[topology.ShardID]) { a.record.open(h, shards) }
 
 func (a *Arbiter) docketOf(h *Host, shard topology.ShardID) *docket {
 	if a.dockets == nil {
 		a.dockets = map[topology.ShardID]*docket{}
 	}
 	if a.dockets[shard] == nil {
-		granted := readGranted(h, shard)
-		a.dockets[shard] = &docket{lastGranted: granted, recorded: granted, recording: granted}
+		a.dockets[shard] = &docket{lastGranted: readGranted(h, shard)}
 	}
 	return a.dockets[shard]
 }
@@ -114,13 +114,13 @@ func (a *Arbiter) hear(h *Host, log peers.Address, from topology.NodeID, p petit
 	}
 	d := a.docketOf(h, log.Shard)
 	if boot := p.set.Arbiters[index].Boot; boot != h.Peers.Boot() {
-		if a.record.speaksFor(h, boot) {
+		if a.record.speaksFor(h, log.Shard, boot) {
 			announceRuling(h, log, from, p.set, d.ruleOnClosed(p))
 		}
 		return
 	}
 	given := d.rule(p)
-	if since := d.lastGranted; d.recording != since {
+	if since := d.lastGranted; len(given.granted) > 0 && d.recording != since {
 		d.recording = since
 		writeGranted(h, log.Shard, since, func() { d.recorded = since })
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/peers"
@@ -14,6 +15,7 @@ import (
 // After a region has lost power, no arbiter's process is left. If a member then stays off and the register is out of reach, the other
 // two could not rule out that it had gone on alone. So an arbiter also writes each grant to its disk, which lists the processes that
 // have used it. A later one may then excuse for them, if the disk is declared local or an operator vouches for it.
+// While the power stays on, the same is kept in memory (arbiter_memento.go).
 
 // mostProcesses bounds that list. An arbiter that has been forgotten only makes a bootstrap wait.
 const mostProcesses = 16
@@ -35,9 +37,14 @@ type process struct {
 type arbiterRecord struct{ processes []process }
 
 // open adds this process, once no earlier release can run on the disk again.
-func (a *arbiterRecord) open(h *Host) {
+func (a *arbiterRecord) open(h *Host, shards iter.Seq[topology.ShardID]) {
 	if a.processes != nil || !h.InSyncSets || h.Peers.Version() < version.Fifth {
 		return
+	}
+	for shard := range shards {
+		remembered := loadArbiterMemento(h, shard)
+		remembered.add(h.Peers.Boot())
+		remembered.save(h, shard)
 	}
 	row, _ := h.Log.Get(processesRow)
 	for r := wire.NewReader(row); r.More(); {
@@ -58,22 +65,30 @@ func (a *arbiterRecord) open(h *Host) {
 	putRow(h, processesRow, w.Bytes, nil)
 }
 
-// speaksFor reports whether the disk has every grant that an earlier process gave.
-func (a *arbiterRecord) speaksFor(h *Host, boot uint64) bool {
+// speaksFor reports whether readGranted covers every grant that an earlier process gave.
+func (a *arbiterRecord) speaksFor(h *Host, shard topology.ShardID, boot uint64) bool {
+	if remembered := loadArbiterMemento(h, shard); remembered.lists(boot) {
+		return true
+	}
 	trusted := h.Clock.Elapsed() < h.TrustedUntil[peers.RegionalLog]
 	return slices.ContainsFunc(a.processes, func(earlier process) bool { return earlier.boot == boot && (trusted || earlier.disk != 0) })
 }
 
-// readGranted returns the latest set of a shard in which any process on this disk has granted anything.
+// readGranted returns the latest set of a shard in which the disk or the memory has a grant.
 func readGranted(h *Host, shard topology.ShardID) raftlog.Point {
-	row, found := h.Log.Get(grantedRow(shard))
-	if !found {
-		return raftlog.Point{}
+	latest := loadArbiterMemento(h, shard).lastGranted
+	if row, found := h.Log.Get(grantedRow(shard)); found {
+		if written := raftlog.DecodePoint(wire.NewReader(row)); latest.Before(written) {
+			latest = written
+		}
 	}
-	return raftlog.DecodePoint(wire.NewReader(row))
+	return latest
 }
 
 func writeGranted(h *Host, shard topology.ShardID, since raftlog.Point, done func()) {
+	remembered := loadArbiterMemento(h, shard)
+	remembered.lastGranted = since
+	remembered.save(h, shard)
 	var w wire.Writer
 	since.Encode(&w)
 	putRow(h, grantedRow(shard), w.Bytes, done)

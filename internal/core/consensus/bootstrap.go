@@ -172,8 +172,11 @@ func (g *Group) proposeBootstrap(decision recovery.Decision, generation uint64) 
 	}
 	granted := g.member.inSync.grant
 	g.takeNewID()
-	if decision.InSync { // for another attempt, since the others can apply nothing more meanwhile
-		g.member.inSync.grant = granted
+	if decision.InSync {
+		g.member.inSync.grant = granted // for another attempt, since the others can apply nothing more meanwhile
+		// The register may take this founding long after it was given up. The promise has any later bootstrap come after it.
+		g.promiseTerm(term, g.self, decision.Lives())
+		g.Counters["attempts to go on alone"]++
 	}
 	g.member.bootstrap = bootstrap{
 		term: term, decision: decision, heardAt: g.lastHeardOf(decision),
@@ -196,6 +199,8 @@ func (g *Group) pressForPromises() {
 	switch {
 	case m.appends > 0 || m.raft != nil || g.Clock.Since(m.startedAt) > patience:
 		g.endProposal()
+	case b.decision.InSync && !g.mayRegister():
+		g.endProposal() // another member may be back, with which it needs no register
 	case !g.kept.saved():
 	case promised && g.awaitsStruck():
 		if slices.ContainsFunc(b.decision.GivenUp, g.Peers.Alive) {

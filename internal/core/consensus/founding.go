@@ -57,6 +57,11 @@ func (g *Group) latestRegister() (latest recovery.Register, registrar topology.N
 	return latest, registrar
 }
 
+func (g *Group) mayRegister() bool {
+	_, registrar := g.latestRegister()
+	return registrar != topology.Nobody
+}
+
 // reservation is a generation that this member has asked the register for, and has not used.
 type reservation struct {
 	term    uint64

@@ -72,7 +72,10 @@ func (m *memento) decode(body []byte) {
 }
 
 // MementoBytes returns the size of Host.Mementos for a cluster with this many shards.
-func MementoBytes(shards int) int { return shards * 2 * mementoBytes }
+func MementoBytes(shards int) int { return logsBytes(shards) + shards*mementoBytes }
+
+// logsBytes returns the size of the first area. The second has a slot for each shard's arbiterMemento.
+func logsBytes(shards int) int { return shards * 2 * mementoBytes }
 
 func (m *memento) fields() [39]*uint64 {
 	fields := [39]*uint64{&m.stored.Term, &m.stored.Index, &m.promised, &m.mapVersion, &m.written, &m.life, &m.rivalAt, &m.unlistedThrough}
@@ -92,7 +95,7 @@ func (g *Group) mementoSlot() (checksum, layout, body []byte) {
 }
 
 func (g *Group) mementoOffset() int {
-	return MementoBytes(int(g.config.Address.Shard)) + int(g.config.Address.Channel)*mementoBytes
+	return logsBytes(int(g.config.Address.Shard)) + int(g.config.Address.Channel)*mementoBytes
 }
 
 // loadMemento finds none in memory after a loss of power, or if the last process was killed in the middle of saving it.

@@ -384,7 +384,7 @@ func (n *Node) tick() {
 	}
 	n.tickLeftovers()
 	n.FoundedShards().Tick(n.Cluster, n.shards)
-	n.Arbiter.Tick(n.Host.Host)
+	n.Arbiter.Tick(n.Host.Host, n.shards)
 	n.tickLanes()
 	if n.Replaying() {
 		n.ReplayDivisor = n.Pace.ReplayDivisor(n.Clock.Elapsed())

@@ -248,6 +248,58 @@ func (i inSync) loseRegionAndItsLinks(staysOff *world.Machine) (heal func()) {
 	return heal
 }
 
+func TestARegionWhoseProcessesAllRestartGoesOnInACutWithoutOneMember(t *testing.T) {
+	stageInSync(t, 1, func(i inSync) {
+		for _, machine := range i.in(us) {
+			machine.Kill()
+		}
+		defer i.isolate(i.in(us)...)()
+		restart(i.second, i.last, i.arbiters[0], i.arbiters[1])
+		i.Sleep(2 * time.Second)
+		i.visitAt(i.last).gets(causal, "SET "+i.key+" again", "OK")
+	})
+}
+
+// cutOffWhileTheLastRegisters has its founding reach the strong log, and no answer come back.
+func (i inSync) cutOffWhileTheLastRegisters() (heal func()) {
+	i.kill(i.pair()...)
+	entered := func(m *world.Machine) bool { return m.Status().Counters["attempts to go on alone"] > 0 }
+	for end := i.Now() + 3*time.Second; !entered(i.last) && i.Now() < end; {
+		i.Sleep(time.Millisecond)
+	}
+	i.Sleep(30 * time.Millisecond)
+	heal = i.isolate(i.in(us)...)
+	i.Sleep(time.Second)
+	i.expect(entered(i.last) && !i.isAlone(), "the founding was not cut short")
+	return heal
+}
+
+func TestAFoundingThatIsEnteredLateLeavesNobodyBehind(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		stageInSync(t, 1, func(i inSync) {
+			heal := i.cutOffWhileTheLastRegisters()
+			if restarts {
+				restart(i.last)
+			}
+			restart(i.pair()...)
+			i.Sleep(4 * time.Second)
+			i.kill(i.last)
+			heal()
+			i.Sleep(5 * time.Second)
+			i.visitAt(i.first).gets(causal, "SET "+i.key+" again", "OK")
+		})
+	}
+}
+
+func TestAFoundingThatIsCutShortHoldsUpNoMemberThatReturns(t *testing.T) {
+	stageInSync(t, 1, func(i inSync) {
+		defer i.cutOffWhileTheLastRegisters()()
+		restart(i.first)
+		i.Sleep(2 * time.Second)
+		i.visitAt(i.last).gets(causal, "SET "+i.key+" again", "OK")
+	})
+}
+
 func TestAWordForTheArbitersDisksLetsTwoMembersGoOnInACut(t *testing.T) {
 	stageInSync(t, 1, func(i inSync) {
 		defer i.loseRegionAndItsLinks(i.first)()
@@ -283,18 +335,21 @@ func TestNoWordMakesAnArbiterForgetAGrant(t *testing.T) {
 }
 
 func TestARestoredArbiterExcusesNobody(t *testing.T) {
-	stageInSync(t, 1, func(i inSync) {
-		snapshot := i.arbiters[0].Backup()
-		i.kill(i.pair()...)
-		i.goesAlone()
-		i.kill(i.last)
-		heal := i.isolate(i.in(us)...)
-		i.arbiters[0].ReplaceDisk(snapshot)
-		restart(i.first, i.second, i.arbiters[0])
-		i.Sleep(5 * time.Second)
-		i.visitAt(i.first).gets(causal, "SET "+i.key+" forked", "NOQUORUM")
-		heal()
-	})
+	for _, stop := range []func(*world.Machine){(*world.Machine).Kill, (*world.Machine).Crash} {
+		stageInSync(t, 1, func(i inSync) {
+			snapshot := i.arbiters[0].Backup()
+			i.kill(i.pair()...)
+			i.goesAlone()
+			i.kill(i.last)
+			heal := i.isolate(i.in(us)...)
+			stop(i.arbiters[0])
+			i.arbiters[0].ReplaceDisk(snapshot)
+			restart(i.first, i.second, i.arbiters[0])
+			i.Sleep(5 * time.Second)
+			i.visitAt(i.first).gets(causal, "SET "+i.key+" forked", "NOQUORUM")
+			heal()
+		})
+	}
 }
 
 // The two that return have committed writes that it never had, and that nobody was shown.

@@ -39,6 +39,16 @@ func (p Poll) missedLoneVoter(m *Member) bool {
 	return fewFounders && m.Disk == Unproven && !m.Trusted && !p.Register.Knows(m.Answer)
 }
 
+// abandonedFounding returns the term of a founding that the member began as the last of an in-sync set, and never wrote, or zero.
+// The register may have it or may yet get it, with this member as the only founder. A history that did not list it would then seem left behind.
+func (a Answer) abandonedFounding() uint64 {
+	alone := len(a.PromisedWith) == 1 && len(a.History.InSync.Members) > 0
+	if alone && generationOf(a.Promised) > generationOf(a.Last.Term) {
+		return a.Promised
+	}
+	return 0
+}
+
 // goAlone applies rule 4.
 func (p Poll) goAlone(present []*Member) (decision Decision, possible bool) {
 	// Of two voters that are cut off from each other, the one that the region's clients can reach goes on.

@@ -228,7 +228,7 @@ func (d Decision) History(term uint64) History {
 	nearest = append(nearest, own.Founding())
 	for _, m := range d.Participants {
 		nearest, rest = append(nearest, m.History.Founding()), append(rest, m.History.Foundings...)
-		rest = append(rest, m.SeenFounding)
+		rest = append(rest, m.SeenFounding, m.abandonedFounding())
 	}
 	rest = append(rest, d.Register.Foundings...)
 	slices.SortFunc(rest, func(a, b uint64) int { return cmp.Compare(b, a) })
