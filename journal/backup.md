@@ -75,3 +75,28 @@ One core compresses 113 MB/s, and side by side one shard's pages went at 484. Th
 **We guessed that a restore waited for its few imports, and were wrong.** A profile showed the home region's lane full, three quarters of it in applying the writes. Why three lanes gain nothing we did not find out.
 The aim of four times the speed is missed. It needs tables that are built outside the core and installed on all nine replicas by one entry, which the streams and every recovery would have to know of.
 The further imports in flight stay, since a large cluster would otherwise forward nearly every key. That gain is reasoned, not measured.
+
+### A second try
+
+Both ran on 616 MiB, with three lanes a node, alternately, on an EPYC whose host was crowded. The new one asks for pages of up to 4 MiB, and exempts imports from the throttles.
+
+| MiB/s | backup | restore | what the nine nodes wrote during the restore |
+| --- | --- | --- | --- |
+| before | 97, 84, 80 | 18, 19, 15 | 531, 540, 461 |
+| after | 159, 147, 91 | 25, 16, 17 | 727, 580, 569 |
+| after, once, on a quiet host and in memory-backed files | 307 | 53, on 17 cores | |
+
+**A backup** began each page of 1 MiB with a search of every run, whose reads start at one block and grow. With many shards the pages stay small, since the tool holds one of each.
+
+**A restore is bound by the one disk,** which is why three lanes had gained nothing. Nine nodes write about 30 bytes for each: the log, the runs, and the streams that a checkpoint catches.
+That disk sustains 320 to 700 MiB/s. A node had also shed about a thousand imports, each of which costs a page and a pause. We blamed the throttle without telling its refusals from the others,
+and these runs show no gain from the exemption. With the disk out of the way, it is the 6 µs that each of nine nodes spends on a cell, in a flat profile.
+
+So 200 MiB/s on this machine would take 6 GiB/s of disk and 64 cores by way of the logs. Even files that were written once would need 1.9 GiB/s. On machines of their own only the time for each cell counts, and that has not been measured.
+
+| way to write each byte once | why it was not built |
+| --- | --- |
+| Each node builds its tables from the backup before the cluster is founded | Every rule of founding takes an empty log for an empty state. A node with a new disk would replay the log from its start, and lack the keys. |
+| Stage files on all nine replicas, and install them by one entry in each region | No stream would have those keys. A region that is put back on older disks takes what it lacks from streams, and would serve without them. |
+
+Each needs a new rule in recovery, where a mistake is a silent loss.

@@ -97,6 +97,17 @@ These are seconds until an emptied node with 650 MiB was ready, in alternating r
 | rows, one page at a time | 4.2, 2.2, 3.8 | 4.8, 10.6, 9.2 |
 | files, six turns | 3.2, 1.7, 2.9 | 7.4, 3.8, and a run whose generator started too late |
 
+On a quiet host, with 1 GiB of 4 KiB listings on each of nine nodes, in MiB/s from the node's start:
+
+| | with no load | beside 30,000 a second | requests that failed | worst weak p99 at the other nodes, ms: first second; later |
+| --- | --- | --- | --- | --- |
+| rows | 345, 379, 376 | 367, 376, 378 | 171, 468, 0 | 56 to 74; 15 |
+| files | 532, 530, 517 | 369, 396, 351 | 0, 0, 0 | 11; 15 |
+
+So under load the speed is level, and the burst at the start is gone. The limit of 10 ms held at the other nodes in one of the three runs, and at the refilled node in none.
+
+**The window,** on real processes with round trips of 200 ms: a region copied a table of 143 MiB in 3.9 s with it, and in 30 s without (one run each).
+
 **Files carry garbage.** A tester found deleted values on a replaced node after `erase_within`, with no warning: the runs had them, and the node dated its own garbage from its first start.
 A round after every copy would not have said when it was due. So the last row of a copy has the age of the source's garbage, and the receiver takes that on.
 

@@ -321,7 +321,11 @@ func weakLatencies(outcome *report.Report) string {
 			}
 		}
 	}
-	return text + fmt.Sprintf("held %v, slow slices %d, failed %d", outcome.Held, len(broken), outcome.Failed)
+	text += fmt.Sprintf("held %v, slow slices %d, failed %d", outcome.Held, len(broken), outcome.Failed)
+	if outcome.Failed > 0 {
+		text += fmt.Sprintf(" %v", outcome.Failures)
+	}
+	return text
 }
 
 func (r *rig) tables(name string) []string {
