@@ -117,3 +117,14 @@ Many scripts of the simulator use pages of a few hundred bytes to make a copy la
 
 After two regions have lost writes, each publishes whatever the agreed table has and it lacks. The core read every strong key for that, from both tables. The checkpoints are now compared
 in the background, and the core sees only the keys that differ. A request already waited only for its own key. `SCAN` and backups still wait for the whole sweep.
+
+## A stall at the end of each move
+
+Moving 808 MiB to an empty node beside 30,000 requests a second took 8.3 s, about three of them the planner's steps. But 5,796 requests failed in its last two seconds.
+We guessed at the cold cache of the new leader, and then at the removal of the leavers' files. The logs showed a leaver silent for 200 ms, from the moment that it took the map
+without its shard, and losing its other leads. It opened its leftover from the disk, which read the whole log in the core. And a leaver is the snapshot's source, so its log was at its longest.
+
+It now describes the leftover from the member that it has just closed, and opens it only if a founding asks for it. In three runs on a crowded machine before that, the two that moved
+500 MiB had a second with a p99 of 166 to 295 ms. One run afterwards had none over 30.
+
+A move also ran at its floor on a disk that was late anyway. That is right for one that nothing waits for, but the rebuilding of a dead machine's replicas is a move too. It now has a refill's pace.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
@@ -19,9 +20,11 @@ import (
 type Leftover struct {
 	host    *Host
 	address peers.Address
-	// stored is opened only to be read. It is nil if the copy is too damaged to be of use to a founding.
+	// stored is opened only to be read. It is nil if the copy is too damaged to be of use to a founding, or is unopened.
 	stored *Group
-	copy   recovery.Copy
+	// unopened means that nobody has yet asked for a copy which this process has just written. Hardly anybody ever does.
+	unopened bool
+	copy     recovery.Copy
 
 	release recovery.Release
 	// asides is how many copies of the stores had been begun when this one last changed.
@@ -33,22 +36,45 @@ type Leftover struct {
 // Former is the member that had it open in this process, or nil. It fails only with disk.ErrFormat.
 func OpenLeftover(host *Host, address peers.Address, former *Group) (*Leftover, error) {
 	s := &Leftover{host: host, address: address, copy: recovery.Copy{Last: raftlog.Genesis}}
-	if former != nil {
-		s.asides = former.asidesAtChange
+	if former == nil {
+		return s, s.open()
 	}
-	stored, err := Open(host, Config{Address: address, Machine: unread{}})
+	s.asides = former.asidesAtChange
+	if former.damage.lostState || former.log.Last() == raftlog.Genesis {
+		return s, s.open()
+	}
+	// To open it would read the whole log in the core, and that of a snapshot's source is at its longest.
+	s.unopened = true
+	s.copy = recovery.Copy{Last: former.log.Last(), History: former.loggedHistory()}
+	return s, nil
+}
+
+func (s *Leftover) open() error {
+	s.unopened = false
+	s.copy = recovery.Copy{Last: raftlog.Genesis}
+	stored, err := Open(s.host, Config{Address: s.address, Machine: unread{}})
 	switch {
 	case errors.Is(err, disk.ErrFormat):
-		return nil, err
+		return err
 	case err != nil || stored.damage.lostState:
-		host.Logger.Warn("a copy that has moved away is damaged, and will be set aside", "shard", address.Shard, "error", err)
+		s.host.Logger.Warn("a copy that has moved away is damaged, and will be set aside", "shard", s.address.Shard, "error", err)
 	case stored.log.Last() == raftlog.Genesis:
 		s.release = recovery.Erase
 	default:
 		s.stored, s.copy = stored, recovery.Copy{Last: stored.log.Last(), History: stored.loggedHistory()}
 		stored.snapshots.Freeze = s.freeze
 	}
-	return s, nil
+	return nil
+}
+
+// readable opens the copy if need be.
+func (s *Leftover) readable() bool {
+	if s.unopened {
+		if err := s.open(); err != nil {
+			panic(fmt.Sprintf("consensus: what this process has written is in another format: %v", err))
+		}
+	}
+	return s.stored != nil
 }
 
 // unread stands in for the state machine of a leftover, which loads and applies nothing.
@@ -105,9 +131,9 @@ func (s *Leftover) Receive(from topology.NodeID, body []byte) error {
 		return handle(r, from, decodePetition, func(from topology.NodeID, p petition) { s.host.Arbiter.hear(s.host, s.address, from, p) })
 	case kind == answerMessage:
 		return handle(r, from, recovery.DecodeAnswer, s.onAnswer)
-	case kind == leftoverFetchMessage && s.stored != nil:
+	case kind == leftoverFetchMessage && s.readable():
 		return handle(r, from, decodeFetch, s.onFetch)
-	case kind == pageRequestMessage && s.stored != nil:
+	case kind == pageRequestMessage && s.readable():
 		return handle(r, from, transfer.DecodeRequest, s.stored.snapshots.Serve)
 	}
 	return nil

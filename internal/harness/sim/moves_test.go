@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +59,25 @@ func (s scene) drainBesideALaggard(machine *world.Machine) {
 
 func (s scene) awaitMove() {
 	s.expect(s.Until(recoveryBound, s.allHealthy), "the move does not finish")
+}
+
+// The leaver is the snapshot's source, so it keeps its log meanwhile. To read that would hold up the shards that it still leads.
+func TestALeaverDoesNotReadItsLogAgain(t *testing.T) {
+	const writes, valueBytes = 40, 20_000
+	stageWith(t, 2, func(shape *Shape) { sized(4, 1)(shape); usualLimits(shape) }, func(s scene) {
+		s.Sleep(3 * time.Second)
+		roster := s.roster(0, us)
+		leader, leaver := roster[0], roster[2]
+		for count := range writes {
+			s.raw(leader, causal, "SET", fmt.Sprint(count), strings.Repeat("v", valueBytes))
+		}
+		before := leaver.ScannedLogBytes()
+		s.drain(leaver)
+		s.awaitMove()
+		s.expect(s.Until(recoveryBound, func() bool { return leaver.Status().Counters["replicas erased"] > 0 }), "the leaver keeps its copy")
+		read := leaver.ScannedLogBytes() - before
+		s.expect(read < valueBytes, "the leaver read %d bytes of its log", read)
+	})
 }
 
 // Both of the members that stay lag, so the leaver has nobody well to hand over to.

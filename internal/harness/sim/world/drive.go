@@ -236,6 +236,9 @@ func (m *Machine) State() disk.Reader { return m.boot.state }
 // BackgroundReads returns how many reads of the running node's state store are in progress.
 func (m *Machine) BackgroundReads() int { return m.boot.state.reading }
 
+// ScannedLogBytes is ScannedBytes for its log store.
+func (m *Machine) ScannedLogBytes() int { return m.boot.log.scanned }
+
 // ScannedBytes returns how much the running node has scanned of its state store.
 func (m *Machine) ScannedBytes() int { return m.boot.state.scanned }
 
