@@ -56,6 +56,13 @@ func (g *Group) Place(placement Placement) {
 	g.neighbours = slices.DeleteFunc(slices.Clone(placement.Roster), func(id topology.NodeID) bool { return !g.Peers.Near(id) })
 }
 
+// replacesAbsent reports whether a machine of this region that is leaving is silent, so that the shard lacks a copy until the move ends.
+func (g *Group) replacesAbsent() bool {
+	return slices.ContainsFunc(g.neighbours, func(id topology.NodeID) bool {
+		return id != g.self && !g.config.seated(id) && !g.Peers.Alive(id)
+	})
+}
+
 // Leaving reports whether this member is about to be replaced.
 func (g *Group) Leaving() bool { return !g.config.seated(g.self) }
 

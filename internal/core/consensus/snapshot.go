@@ -252,7 +252,7 @@ func (g *Group) takePage(d *download, page transfer.Page) {
 	}
 	now := g.Clock.Elapsed()
 	writes := clientWrites{max(g.Peers.DurableTrip(g.self), g.Peers.DurableTrip(d.from)), g.member.rejoin.answers[d.from].Last.Index}
-	nextAt := d.pace.after(len(page.Rows), !d.early || d.resumed, writes, now)
+	nextAt := d.pace.after(len(page.Rows), !d.early || d.resumed || g.replacesAbsent(), writes, now)
 	switch {
 	case len(page.Next) == 0 && d.files != nil && !d.files.ended: // the source has only rows
 		d.files = nil
