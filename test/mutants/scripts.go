@@ -15,6 +15,8 @@ var scriptMutants = []mutant{
 		"core/script/redis.go", "slices.Contains(reservedClasses, class)", "slices.Contains(reservedClasses[:0], class)"},
 	{"lua-commands", "TestLuaStopsAtItsLimitsAndKeepsItsWrites", "",
 		"core/evaluate/script.go", "s.commands <= command.MaxSteps && ", ""},
+	{"lua-amplified", "TestLuaStopsAtItsLimitsAndKeepsItsWrites", "",
+		"core/evaluate/script.go", "s.amplified = amplified", ""},
 	{"lua-later-steps", "TestLuaStopsAtItsLimitsAndKeepsItsWrites", "",
 		"core/evaluate/script.go", "appendStep(reply, step, s.runWithinLimits)", "appendStep(reply, step, s.Run)"},
 	{"lua-crowded", "TestLuaBeginsOnlyIfTombstonesLeaveItRoom", "",

@@ -2,6 +2,7 @@ package evaluate
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/script"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -14,6 +15,10 @@ import (
 // This file runs the steps of a transaction that has scripts. Nobody can tell beforehand what those will do, so from
 // the first script on each command is held to the transaction's limits as it comes, and gets an error past them.
 
+// mostAmplifiedBytes is how much more a transaction's scripts may write than their arguments hold. A node's bounds on
+// memory go by the sizes of requests, so a short one must not write what only a long one could carry.
+const mostAmplifiedBytes = 2 << 20
+
 // A script begins only if tombstones leave each key that it may write so much room, or else all the room that it has.
 const (
 	scriptRoomElements = 1024
@@ -23,6 +28,7 @@ const (
 var (
 	replyPastLimits = errorReply(command.Invalid, "this command was not run, since its script or transaction had run 1,000 commands, "+
 		"or would go through or add too much of its keys")
+	replyWritesTooMuch = errorReply(command.Invalid, "this command was not run, since a script may write only 2 MiB more than its arguments hold")
 	// OVERLOADED would promise that the whole script had done nothing.
 	replyNoRoomLeft   = errorReply(command.Invalid, "this command was not run, since its key has too many recent deletions")
 	replyScriptUnsent = errorReply(command.Invalid, "this script was run, but the transaction's replies had passed 8 MiB")
@@ -68,6 +74,8 @@ type Scripts struct {
 	// begun means that a script has. The counts are of all commands so far, with work and bytes as in a forecast.
 	begun                      bool
 	commands, work, addedBytes int
+	// amplified is the size of the scripts' writes, less that of their arguments.
+	amplified int
 }
 
 // Meter returns what the interpreter has done.
@@ -98,6 +106,9 @@ func (s *Scripts) runScript(step *command.Step) []byte {
 	for _, use := range step.Commands {
 		input.Keys = append(input.Keys, use.Key)
 	}
+	for _, argument := range input.Arguments {
+		s.amplified -= len(argument)
+	}
 	return s.Compiled.Run(input, &s.meter, func(words [][]byte) []byte { return s.call(step, words) })
 }
 
@@ -119,7 +130,35 @@ func (s *Scripts) call(caller *command.Step, words [][]byte) []byte {
 	if !s.admits(called.Commands) {
 		return replyPastLimits
 	}
+	if !s.mayWrite(called.Commands) {
+		return replyWritesTooMuch
+	}
+	for index := range called.Commands {
+		s.meter.NoteCommand(s.costOf(&called.Commands[index]))
+	}
 	return appendStep(nil, &called, s.runAdmitted)
+}
+
+func (s *Scripts) mayWrite(commands []command.Command) bool {
+	amplified := s.amplified
+	for index := range commands {
+		if c := &commands[index]; c.Operation.Writes() {
+			amplified += c.Size()
+		}
+	}
+	if amplified > mostAmplifiedBytes {
+		return false
+	}
+	s.amplified = amplified
+	return true
+}
+
+// costOf prices a command as a step of a transaction is priced. A write is made in each of two logs.
+func (s *Scripts) costOf(c *command.Command) time.Duration {
+	if !c.Operation.Writes() {
+		return ReadCost(s.RecordOf(c.Key), c)
+	}
+	return 2 * (WriteCost(c) + HeldCost(s.RecordOf(c.Key), c))
 }
 
 // admits counts some commands, which must all run or all be refused. Once it has refused any, it refuses all.

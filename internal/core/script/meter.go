@@ -27,6 +27,7 @@ type Meter struct {
 	steps, bytes int
 	// compiledBytes counts the sources that the entry is charged for, and missedBytes those that this replica had to compile.
 	compiledBytes, missedBytes int
+	commands                   time.Duration
 }
 
 // exhausted is the panic that ends a script at a limit. No script can catch it.
@@ -42,8 +43,11 @@ func (m *Meter) Effort() int { return m.effortWith(m.compiledBytes) }
 
 // Took returns about how long that was on this replica. It is for admitting requests, and must change no state.
 func (m *Meter) Took() time.Duration {
-	return time.Duration(m.effortWith(m.missedBytes)) * time.Nanosecond
+	return time.Duration(m.effortWith(m.missedBytes))*time.Nanosecond + m.commands
 }
+
+// NoteCommand adds to Took the cost of a command that the present script has called.
+func (m *Meter) NoteCommand(cost time.Duration) { m.commands += cost }
 
 func (m *Meter) effortWith(sourceBytes int) int { return 64*m.steps + m.bytes + 1024*sourceBytes }
 

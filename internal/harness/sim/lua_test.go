@@ -93,8 +93,13 @@ func TestLuaStopsAtItsLimitsAndKeepsItsWrites(t *testing.T) {
 		s.transact(machine, evalOf("while true do redis.call('INCR', 'k') end"), "[ERR this command was not run")
 		s.settlesOn("GET k", "1001")
 
+		s.transact(machine, evalOf("redis.call('DEL', 'k') for i = 1, 14 do redis.call('HSET', 'k', i, ('v'):rep(1e6)) end"),
+			"[ERR this command was not run, since a script may write only")
+		s.transact(machine, transactionOf("", "HLEN k"), "[2]")
+
 		// What follows a script in its transaction is held to the same limits, since no forecast could know the key.
-		fill := []string{"EVAL", "redis.call('DEL', 'k') for i = 1, 3 do redis.call('HSET', 'k', i, ('v'):rep(2^20)) end", "1", "k"}
+		fill := []string{"EVAL", "redis.call('DEL', 'k') for i = 1, 3 do redis.call('HSET', 'k', i, ('v'):rep(2^20)) end", "1", "k",
+			strings.Repeat("allowance", 1<<17)}
 		steps := append([][]string{fill}, slices.Repeat([][]string{{"HKEYS", "k"}}, 30)...)
 		request := parse(command.Strong, traffic.Atomic(steps...)...)
 		reply, _ := history.ParseReply(string(machine.Call(&request).Reply))
