@@ -98,6 +98,10 @@ Clients sent a script that runs out of steps, back to back for 6 s, while others
 The flood's own excess now gets only `OVERLOADED`, where before some got `UNKNOWN`. A ration is kept by the node that takes the request, so a flood through all nine
 nodes would get nine times as much. That was not measured.
 
+Memory had the same gap, which the tester found too. A node bounds it by the sizes of requests, and a script of 90 bytes could write 14 MB. Forty clients of that took nodes
+to 2.2 GB, and other keys' causal writes failed. Now a script may write 2 MiB more than its arguments hold, and its commands count towards its price. Under the same flood no plain
+write failed, the slowest causal one took 148 ms, and no node passed 460 MB. Two of 162 short scripts at the flooded node were refused.
+
 ## The oracle
 
 Scripts stand in for a share of the traffic that is already checked, and give the same replies: a sixth of the other strong operations, about half of the ledgers'
