@@ -96,7 +96,8 @@ Clients sent a script that runs out of steps, back to back for 6 s, while others
 | 500 | 3.8 / 383 | 2.8 / 54 | 505 / 1,015 | 71 / 190 | 10 of 12 refused | 93 / 222 |
 
 The flood's own excess now gets only `OVERLOADED`, where before some got `UNKNOWN`. A ration is kept by the node that takes the request, so a flood through all nine
-nodes would get nine times as much. That was not measured.
+nodes would get nine times as much. That was not measured. The ration also caps short scripts: by their prices, at about 2,500 to 5,000 a second for each node
+that takes them, which is reasoned and not measured.
 
 Memory had the same gap, which the tester found too. A node bounds it by the sizes of requests, and a script of 90 bytes could write 14 MB. Forty clients of that took nodes
 to 2.2 GB, and other keys' causal writes failed. Now a script may write 2 MiB more than its arguments hold, and its commands count towards its price. Under the same flood no plain
