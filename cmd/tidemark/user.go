@@ -66,6 +66,7 @@ func newUserAddCommand() *cobra.Command {
 	// --admin lets the user run the operator's commands; there is no gain to measure. It is off so that a service's
 	// password cannot strike machines or take a backup. Turn it on for operators only. See journal/security.md.
 	command.Flags().BoolVar(&rights.Admin, "admin", false, "may administer the cluster")
+	command.Flags().BoolVar(&rights.Monitor, "monitor", false, "may use status and the console, which then names no key")
 	return command
 }
 

@@ -301,8 +301,20 @@ func TestANodeStaysOnLoopbackUnlessSecuredOrTold(t *testing.T) {
 func expectPagesToNeedRights(t *testing.T, cluster *dev.Cluster, entry login.Login) {
 	nodes, _ := cluster.Nodes()
 	printed := succeeds(t, "user", "add", "scraper", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"))
+	watchers := succeeds(t, "user", "add", "watcher", "--monitor", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"))
 	succeeds(t, "reload", "--dir", cluster.Dir())
-	passwords := map[string]string{"stranger": "guess", "scraper": strings.TrimSpace(printed), "default": entry.Password}
+	passwords := map[string]string{"stranger": "guess", "scraper": strings.TrimSpace(printed), "watcher": strings.TrimSpace(watchers), "default": entry.Password}
+	watcher := login.With(t.Context(), login.Login{TLS: entry.TLS, User: "watcher", Password: passwords["watcher"]})
+	for _, words := range []string{"TIDEMARK TOP", "TIDEMARK FENCE", "TIDEMARK BACKUP STATUS", "TIDEMARK STATUS ALL", "GET cart:1", "SCAN 0"} {
+		if _, err := admin.Call(watcher, nodes[0].Addr, strings.Fields(words)...); err == nil || !strings.HasPrefix(err.Error(), "NOPERM") {
+			t.Errorf("a user who may only monitor sent %s, and got %v", words, err)
+		}
+	}
+	t.Run("status for a monitor", func(t *testing.T) {
+		passwordFile := filepath.Join(t.TempDir(), "password")
+		must(t, os.WriteFile(passwordFile, []byte(watchers), 0o600))
+		succeeds(t, "status", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"), "--user", "watcher", "--password-file", passwordFile)
+	})
 	scraper := login.With(t.Context(), login.Login{TLS: entry.TLS, User: "scraper", Password: passwords["scraper"]})
 	_, err := admin.Call(scraper, nodes[0].Addr, "TIDEMARK", "TOP")
 	if err == nil || !strings.HasPrefix(err.Error(), "NOPERM") {
@@ -321,6 +333,10 @@ func expectPagesToNeedRights(t *testing.T, cluster *dev.Cluster, entry login.Log
 		{"scraper", node + "/api/shards", "403"},
 		{"default", node + "/debug/pprof/", "goroutine"},
 		{"default", node + "/api/cluster", `"state":"ready"`},
+		{"watcher", node + "/debug/pprof/heap", "403"},
+		{"watcher", node + "/api/cluster", `"state":"ready"`},
+		{"watcher", node + "/api/cluster", `"keys":[],"shards":[],"slow":[]`},
+		{"watcher", cluster.ConsoleURL() + "/api/cluster", `"sandbox":false,"keyless":true`},
 		{"stranger", cluster.ConsoleURL() + "/api/cluster", "401"},
 		{"default", cluster.ConsoleURL() + "/api/cluster", `"state":"ready"`},
 	} {

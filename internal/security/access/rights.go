@@ -23,6 +23,8 @@ type Rights struct {
 	Write Prefixes `toml:"write,omitempty"`
 	// Admin allows the TIDEMARK command, and a node's pages for operators.
 	Admin bool `toml:"admin,omitempty"`
+	// Monitor allows those parts of both that change nothing and name no key.
+	Monitor bool `toml:"monitor,omitempty"`
 }
 
 // AllRights returns the rights to do everything.
@@ -46,6 +48,14 @@ func (r *Rights) Check(operation command.Operation, key []byte) *command.Error {
 func (r *Rights) CheckScan(pattern []byte) *command.Error {
 	if !r.Admin && !r.Read.Cover(prefixes.OfPattern(pattern)) {
 		return command.Errorf(command.NoPermission, "this user may not read every key that could match; start MATCH with a prefix that they may read")
+	}
+	return nil
+}
+
+// CheckMonitor returns NOPERM unless the rights include watching the cluster, as an admin's do.
+func (r *Rights) CheckMonitor() *command.Error {
+	if !r.Admin && !r.Monitor {
+		return command.Errorf(command.NoPermission, "this user has neither the monitor right nor the admin right")
 	}
 	return nil
 }

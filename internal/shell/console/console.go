@@ -21,6 +21,8 @@ type Config struct {
 	Members func() []admin.Member
 	// Sandbox is nil except in a local cluster.
 	Sandbox Sandbox
+	// Keyless leaves out the hottest keys and the slowest requests, which only an admin may ask for.
+	Keyless bool
 }
 
 type console struct {
@@ -30,7 +32,7 @@ type console struct {
 
 // New returns the page and all that it calls. It must be served behind Guard.
 func New(config Config) http.Handler {
-	c := &console{Config: config}
+	c := &console{Config: config, watcher: watcher{keyless: config.Keyless}}
 	page, _ := fs.Sub(files, "page")
 	routes := http.NewServeMux()
 	routes.Handle("GET /", http.FileServerFS(page))
@@ -46,6 +48,7 @@ func New(config Config) http.Handler {
 
 func (c *console) cluster(reply http.ResponseWriter, request *http.Request) {
 	seen := c.watcher.look(request.Context(), c.Members)
+	seen.Keyless = c.Keyless
 	if c.Sandbox != nil {
 		seen.Sandbox, seen.Cuts = true, c.Sandbox.Cuts()
 	}

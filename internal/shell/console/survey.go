@@ -24,12 +24,14 @@ type survey struct {
 	moves   moves                  // by that map
 }
 
-func takeSurvey(ctx context.Context, members []admin.Member) survey {
+func takeSurvey(ctx context.Context, members []admin.Member, keyless bool) survey {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	s := survey{at: time.Now()}
 	var asking sync.WaitGroup
-	asking.Go(func() { s.samples = top.Survey(ctx, members) })
+	if !keyless {
+		asking.Go(func() { s.samples = top.Survey(ctx, members) })
+	}
 	s.answers = admin.Survey(ctx, members)
 	asking.Wait()
 	return s

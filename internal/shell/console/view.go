@@ -25,6 +25,7 @@ type view struct {
 	Warnings  []admin.Problem `json:"warnings,omitempty"`
 	DeadLinks [][2]string     `json:"dead_links,omitempty"`
 	Sandbox   bool            `json:"sandbox"`
+	Keyless   bool            `json:"keyless"`
 	Cuts      [][2]string     `json:"cuts,omitempty"`
 	Top       top.View        `json:"top"`
 	Tasks     []task          `json:"tasks"`

@@ -20,6 +20,8 @@ const (
 
 // watcher shares surveys among viewers, and keeps the few that the window spans.
 type watcher struct {
+	keyless bool
+
 	mutex   sync.Mutex
 	surveys []survey // oldest first
 	latest  view
@@ -34,7 +36,7 @@ func (w *watcher) look(ctx context.Context, members func() []admin.Member) view 
 	}
 	// Other viewers get this survey too, so it goes on if this one leaves.
 	ctx = context.WithoutCancel(ctx)
-	newest := takeSurvey(ctx, members())
+	newest := takeSurvey(ctx, members(), w.keyless)
 	if count := len(w.surveys); count > 0 {
 		newest.layout = w.surveys[count-1].layout
 		newest.moves = w.surveys[count-1].moves

@@ -26,8 +26,9 @@ func (h *host) startMonitor() (stop func() error, err error) {
 	}
 	return monitor.Serve(listener, monitor.Config{
 		Address: h.addresses.Admin, Report: h.report, Logger: h.Logger, Callers: h.descriptors.adminCallers,
-		Gate:    monitor.Gate{Guard: &h.guard, Keyring: h.keyring, Logger: h.Logger.With("port", "admin")},
-		Console: console.New(console.Config{Members: h.members}),
+		Gate:           monitor.Gate{Guard: &h.guard, Keyring: h.keyring, Logger: h.Logger.With("port", "admin")},
+		Console:        console.New(console.Config{Members: h.members}),
+		KeylessConsole: console.New(console.Config{Members: h.members, Keyless: true}),
 	}), nil
 }
 

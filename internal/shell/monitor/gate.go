@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/http"
 
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/security/access"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/security/login"
@@ -19,12 +20,27 @@ type Gate struct {
 }
 
 // Users lets any user through.
-func (g Gate) Users(next http.Handler) http.Handler { return g.admit(false, next) }
+func (g Gate) Users(next http.Handler) http.Handler {
+	return g.admit(func(*access.User) (http.Handler, *command.Error) { return next, nil })
+}
 
 // Admins lets only admins through. What next asks of nodes, it asks with the caller's own login.
-func (g Gate) Admins(next http.Handler) http.Handler { return g.admit(true, next) }
+func (g Gate) Admins(next http.Handler) http.Handler {
+	return g.admit(func(user *access.User) (http.Handler, *command.Error) { return next, user.CheckAdmin() })
+}
 
-func (g Gate) admit(onlyAdmins bool, next http.Handler) http.Handler {
+// Monitors sends admins to one handler, and users who may only monitor to another.
+// The two must share no answers from nodes, since an admin's name keys.
+func (g Gate) Monitors(forAdmins, forOthers http.Handler) http.Handler {
+	return g.admit(func(user *access.User) (http.Handler, *command.Error) {
+		if user.Admin {
+			return forAdmins, nil
+		}
+		return forOthers, user.CheckMonitor()
+	})
+}
+
+func (g Gate) admit(choose func(*access.User) (http.Handler, *command.Error)) http.Handler {
 	var failures access.Failures
 	return http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
 		var entry login.Login
@@ -35,19 +51,22 @@ func (g Gate) admit(onlyAdmins bool, next http.Handler) http.Handler {
 		if g.Keyring != nil {
 			entry.TLS = g.Keyring.AsClient()
 		}
-		switch user := policy.Login(entry.User, entry.Password); {
-		case user == nil:
+		user := policy.Login(entry.User, entry.Password)
+		if user == nil {
 			// A browser asks once with no password, to learn that it needs one.
 			if _, _, tried := request.BasicAuth(); tried && g.Logger != nil {
 				failures.Note(g.Logger, request.RemoteAddr)
 			}
 			reply.Header().Set("WWW-Authenticate", `Basic realm="Tidemark"`)
 			http.Error(reply, "give the name and password of a Tidemark user", http.StatusUnauthorized)
-		case onlyAdmins && !user.Admin:
-			http.Error(reply, user.CheckAdmin().Message, http.StatusForbidden)
-		default:
-			noteLogin(request)
-			next.ServeHTTP(reply, request.WithContext(login.With(request.Context(), entry)))
+			return
 		}
+		next, refusal := choose(user)
+		if refusal != nil {
+			http.Error(reply, refusal.Message, http.StatusForbidden)
+			return
+		}
+		noteLogin(request)
+		next.ServeHTTP(reply, request.WithContext(login.With(request.Context(), entry)))
 	})
 }

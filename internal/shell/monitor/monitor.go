@@ -6,7 +6,7 @@
 //	/debug/pprof/   Go's profiles
 //	/               the console
 //
-// Where the node has users, metrics need one, and all but the first three need an admin.
+// Where the node has users, metrics need one, the console needs the right to monitor, and profiles need an admin.
 // It does nothing until it is asked, and nothing here changes the node.
 package monitor
 
@@ -35,10 +35,11 @@ const (
 type Config struct {
 	Address string // as configured, perhaps with a host name
 	Report  func() admin.Report
-	Console http.Handler
-	Gate    Gate
-	Logger  *slog.Logger
-	Callers int // bounds the connections; the default is MostCallers
+	// Console is for admins, and KeylessConsole for users who may only monitor.
+	Console, KeylessConsole http.Handler
+	Gate                    Gate
+	Logger                  *slog.Logger
+	Callers                 int // bounds the connections; the default is MostCallers
 }
 
 // Serve answers on listener until stop is called.
@@ -58,19 +59,19 @@ func Serve(listener net.Listener, config Config) (stop func() error) {
 }
 
 func (c Config) routes() http.Handler {
-	private := http.NewServeMux()
-	private.Handle("/", c.Console)
-	private.HandleFunc("/debug/pprof/", pprof.Index)
-	private.HandleFunc("/debug/pprof/cmdline", pprof.Cmdline)
-	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/cmdline", pprof.Cmdline)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
 	routes := http.NewServeMux()
 	checks := &probes{report: c.Report}
 	routes.HandleFunc("GET /healthz", checks.health)
 	routes.HandleFunc("GET /readyz", checks.readiness)
 	routes.Handle("GET /metrics", c.Gate.Users(metrics.Handler(c.Report)))
-	routes.Handle("/", console.Guard(c.Address, c.Gate.Admins(private)))
+	routes.Handle("/debug/pprof/", console.Guard(c.Address, c.Gate.Admins(profiles)))
+	routes.Handle("/", console.Guard(c.Address, c.Gate.Monitors(c.Console, c.KeylessConsole)))
 	return routes
 }

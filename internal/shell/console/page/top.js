@@ -35,7 +35,8 @@ const slowRow = (slow) => html("tr", {},
   figure(duration(slow.ms)),
   stagesCell(slow));
 
-export function showTop({ top: { rate, keys, shards, slow, missing } }) {
+export function showTop({ keyless, top: { rate, keys, shards, slow, missing } }) {
+  find("#top").hidden = keyless;
   const orElse = (rows, remark) => rows.length > 0 ? "" : rate > 0 ? remark : "No requests.";
   setRows(find("#hot-keys tbody"), keys.map(keyRow), orElse(keys, "No key stands out."));
   setRows(find("#hot-shards tbody"), shards.map(shardRow), orElse(shards));
