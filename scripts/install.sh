@@ -88,3 +88,14 @@ install_python_tools() {
 	fi
 	ln -sfn "$tools" clients/python/.venv
 }
+
+# install_release_tools sets goreleaser to the words that run that program.
+install_release_tools() {
+	local version=2.11.2
+	local tools=${XDG_CACHE_HOME:-$HOME/.cache}/tidemark/goreleaser-$version
+	goreleaser=(go run "github.com/goreleaser/goreleaser/v2@v$version")
+	if command -v micromamba >/dev/null; then
+		[ -x "$tools/bin/goreleaser" ] || micromamba create -q -y -p "$tools" -c conda-forge "goreleaser=$version"
+		goreleaser=("$tools/bin/goreleaser")
+	fi
+}
