@@ -99,10 +99,34 @@ Later, at 520,000 on a busy EPYC host, with only one to nine quiet seconds for e
 | the strong logs led by a region's last node, and not by its first | the busiest lane fell from 90% to 88%, and from 57% to 51% at 20,000 |
 | the crowded tempo at 20,000 | 6.5 cores for 7.5, but writes took 0.5 ms longer and strong ones 13 |
 
+## A second lane
+
+The trial of two lanes above was wrong, or no longer holds. It had been made on a busy host, at a rate that neither could hold.
+
+A timeline of every turn, sync and collection ([the patch](write-timeline.patch), against 04c2d814) showed what the slowest 2% of writes had waited for, at 400,000 on the EPYC.
+Of their 10 to 15 ms, the leader's lane had been computing for 5 to 9, and had lost its processor for 2 to 5. Late syncs added up to 4. One to three in ten fell in a collection, and hardly any median write did.
+No lane ever waited long for a lock or a page. So a full lane turns each lost time slice into a queue that it takes several rounds to work off.
+
+These are three alternating runs of 10 s, with 100,000 items and users, and with the timeline on:
+
+| | one lane | two |
+| --- | --- | --- |
+| a causal write's p99 at 400,000, ms | 10.9, 14.5, 10.4 | 8.6, 8.8, 7.9 |
+| at 550,000 | 20.5, 19.6, 18.3 | 14.1, 12.3, 11.3 |
+| cores at 400,000 | 13.3 to 13.7 | 18.1 to 18.2 |
+| at 550,000 | 15.5 to 15.7 | 19.1 |
+| at 200,000, in a later run | 11.2 | 16.7 |
+| at 20,000, likewise | 7.5 | 9.2 to 9.6 |
+
+That is a real trade. The figure that counts is the highest rate that holds, and at its own highest rate each answers about as much for a second of CPU. So `tidemark dev` now rounds
+a node's share of the cores to the nearest, which gives nine nodes on 32 cores two lanes each. A real machine's lanes are as before. `--lanes 1` is the cheaper cluster for light loads.
+
+Much of the cost at 200,000 came from each lane choosing its tempo by its own load, so that two kept the light tempo up to twice the rate. The choice now goes by the node's load.
+
 ## What is left
 
 An entry still costs each member about 38 µs on the Xeon, most of it in cache misses, and each shard commits the other regions' closed time 200
 times a second whether or not it has writes. Only shared logs would end those.
 
-At 520,000 on the EPYC the leaders' lanes are 90% busy, and a write passes through such a lane four times. That is what stands in the way of 600,000 there.
+With two lanes, none is over 70% busy at 550,000 on the EPYC. What stands in the way of 600,000 there is that the nodes' threads [wait for processors](threads.md#with-two-lanes), 9 s in each second.
 At 20,000, most of the cost is frames, syncs and wake-ups for rounds that carry one write or none, and only slower writes would save them.

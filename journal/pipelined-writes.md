@@ -88,6 +88,9 @@ A later run, on 8c80af61, was slower both ways: 14,500 without braids, and 47,60
 The aim of 200,000 is missed. The leader's one lane is full, at about 11 µs a write: 42% applies writes, 17% plans them, which is mostly the first cache
 miss on each key, and the rest is logs, streams and frames.
 
+**Braids stay off.** A tester's 147,000 braided writes under faults kept their order. But every machine with four cores or more has several lanes, where a braid ends at
+every second key or sooner, while all bare reads would pay by waiting out elections.
+
 ## A strong request, and those behind it
 
 The reader used to stop at a bare command until the one before was answered, so requests with a level that came behind

@@ -36,3 +36,27 @@ doubles the p99 on crowded cores, and a node cannot tell whether its cores are c
 
 Huge pages for Go's heap saved 3 to 6% of the CPU in single runs on both machines. We left them out: on these virtual machines the first touch
 of a huge page has taken a third of a second, and a collapse holds the process's memory map meanwhile.
+
+## With two lanes
+
+With [two lanes a node](one-leader.md#a-second-lane), each lost its processor for 5 to 10% of the time. We guessed that priorities or pinning would now matter more. They did not.
+These are median seconds at 520,000 on the EPYC (Linux 6.18), switching as above. Seconds in which the host took over 1.5 processors are left out, which left one to ten for each cell,
+so only large differences count. [threads-again.patch](threads-again.patch) has the second half's switches, against 04c2d814.
+
+| a causal write's p99, ms | one lane | two |
+| --- | ---: | ---: |
+| nothing | 15.7 | 11.5 |
+| the loops' threads at nice -15 | 15.4 | 12.0 |
+| the same threads in the real-time class | 18.4 | 13.8 |
+| all other threads in the batch class, so that they preempt nobody | 15.5 | 12.6 |
+| the loops never yield to Go's scheduler | 15.6 | 11.4 |
+| nothing, in a second set of runs | 13.8 | 11.9 |
+| a processor for each lane, which the node's other threads keep off | 14.2 | 11.7 |
+| and one for the clients' loop | 18.9 | 18.3 |
+| a processor for each lane, and rounds of 1.2 ms | 15.6 | 12.1 |
+| ten of Go's processors, and not six | 14.5 | 10.8 |
+
+A thread that is favoured only passes the wait to the next one that the write needs, or to the load generator. Nothing was kept.
+
+A leader allocates about 150 MB a second there, nearly all in copies of entries, frames and rows. Reusing the buffers that have one owner would save about a quarter of the collections,
+and by the timeline's shares about 2% of the p99. That could not have been measured, so it was not built.
