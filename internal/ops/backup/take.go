@@ -127,6 +127,8 @@ type attempt struct {
 	session uint64
 	frozen  []topology.NodeID // by shard
 	delay   time.Duration     // of every date
+	// pageBytes is zero for the usual size. That suits an export, which repeats the page in hand after a failure.
+	pageBytes int
 
 	keepAlives keepAlives
 }
@@ -135,6 +137,7 @@ type attempt struct {
 // them all forward to the least vector that includes every image.
 func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vector, into *archive.Manifest) (err error) {
 	a.frozen = make([]topology.NodeID, len(a.layout.Shards))
+	a.pageBytes = fetchingBytes / len(a.frozen)
 	defer a.release(context.WithoutCancel(ctx))
 	acknowledged, err = a.watchReservations(ctx, acknowledged)
 	if err != nil {
@@ -179,7 +182,7 @@ func (a *attempt) pages(ctx context.Context, verb service.Verb, shard topology.S
 	from string) iter.Seq2[archive.Page, error] {
 	return func(yield func(archive.Page, error) bool) {
 		for place := from; ; {
-			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place, PageBytes: fetchingBytes / len(a.frozen)})
+			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place, PageBytes: a.pageBytes})
 			if err == nil {
 				reply.Data, err = postponePage(reply.Data, verb, a.delay)
 			}
