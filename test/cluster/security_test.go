@@ -335,8 +335,8 @@ func expectPagesToNeedRights(t *testing.T, cluster *dev.Cluster, entry login.Log
 		{"default", node + "/api/cluster", `"state":"ready"`},
 		{"watcher", node + "/debug/pprof/heap", "403"},
 		{"watcher", node + "/api/cluster", `"state":"ready"`},
+		{"watcher", node + "/api/cluster", `"keyless":true`},
 		{"watcher", node + "/api/cluster", `"keys":[],"shards":[],"slow":[]`},
-		{"watcher", cluster.ConsoleURL() + "/api/cluster", `"sandbox":false,"keyless":true`},
 		{"stranger", cluster.ConsoleURL() + "/api/cluster", "401"},
 		{"default", cluster.ConsoleURL() + "/api/cluster", `"state":"ready"`},
 	} {

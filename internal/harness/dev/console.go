@@ -14,9 +14,7 @@ func (c *Cluster) ConsoleURL() string { return "http://" + c.options.address(con
 
 func (c *Cluster) console() http.Handler {
 	members := func() []admin.Member { return admin.MembersOf(c.layout) }
-	forAdmins := console.New(console.Config{Members: members, Sandbox: sandbox{c}})
-	forOthers := console.New(console.Config{Members: members, Keyless: true})
-	return console.Guard(c.options.address(controlPorts, 0), c.gate.Monitors(forAdmins, forOthers))
+	return console.Guard(c.options.address(controlPorts, 0), c.gate.Admins(console.New(console.Config{Members: members, Sandbox: sandbox{c}})))
 }
 
 // sandbox is the little that the console may do without the control key.
