@@ -115,7 +115,12 @@ Checkpoints keep it, and a copy takes its source's, since a key may still await 
 
 Each log has its own changeover, so two can differ over a write that was made between their starts. That matters only if the write came after a deadline that it did not know of,
 and was removed before the later log met both. That log then follows version 3's rule, and lets the key expire. It is F5, which such a cluster had until then, and it cannot befall a write from after `tidemark upgrade`.
-The converse stays too: a write of version 3 that is found live cancels for good, though a region that had also merged its removal at version 3 had hidden the key. The key's return is then the right answer.
+The converse stays too: a write of version 3 that is found live cancels the deadline, though a region that had also merged its removal at version 3 had hidden the key. A test on real processes saw such hashes show
+in two regions for 8 s, until their keeper decided, and a third of them then vanished again. The regions agreed in the end.
+
+That test also put 18d0064d back on one node before `upgrade`. It opened the folder, ignored the footers, and its region's copies then differed for good. So such a folder now has the format number of version 5, which
+that release refuses, and keeps its true floor in a field beside it.
+
 A region whose clocks ran ahead in a cut, by more than the outage and those ten seconds, could still have a tombstone beyond the changeover. So could any, if most wall clocks
 go back that far while every machine reboots, which the upgrade's steps forbid. Neither has been tried.
 

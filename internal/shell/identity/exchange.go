@@ -42,8 +42,10 @@ type Keeper struct {
 	folder string
 
 	savedFloor atomic.Uint32 // can be read while the disk hangs
-	clones     atomic.Pointer[hostid.Clones]
-	objectors  atomic.Pointer[[]string]
+	// changedOver means that the folder durably has the mark of needsChangeoverMark.
+	changedOver bool
+	clones      atomic.Pointer[hostid.Clones]
+	objectors   atomic.Pointer[[]string]
 
 	mutex   sync.Mutex
 	current *Identity
@@ -55,6 +57,7 @@ func NewKeeper(settings *config.Config, name, folder string, stored *Identity) *
 	k := &Keeper{config: settings, name: name, folder: folder, current: stored, write: (*Identity).Save}
 	if stored != nil {
 		k.savedFloor.Store(uint32(stored.loadedFloor()))
+		k.changedOver = stored.changedOver
 	}
 	return k
 }

@@ -37,6 +37,8 @@ type Identity struct {
 
 	// savedFloor is that of the folder from which it was loaded, if that is not the one that the map needs.
 	savedFloor version.Number
+	// changedOver means that the folder has the mark of Keeper.needsChangeoverMark.
+	changedOver bool
 }
 
 // New makes the identity of a new cluster.
@@ -119,11 +121,17 @@ type record struct {
 	Version int       `json:"version"`
 	Owner   string    `json:"owner"`
 	Cluster *Identity `json:"cluster"`
+	// Floor, unless it is zero, is the folder's. Version is then a later one's, only to keep the previous release out.
+	Floor version.Number `json:"floor,omitempty"`
 }
 
 // Save durably marks folder as belonging to this cluster and to owner.
 func (i *Identity) Save(folder, owner string) error {
-	encoded, err := json.Marshal(record{Format.In(i.neededFloor()), owner, i})
+	saved := record{Version: Format.In(i.neededFloor()), Owner: owner, Cluster: i}
+	if i.changedOver {
+		saved.Version, saved.Floor = Format.In(version.Fifth), i.neededFloor()
+	}
+	encoded, err := json.Marshal(saved)
 	if err != nil {
 		return err
 	}
@@ -176,6 +184,10 @@ func loadRecord(folder string) (*record, error) {
 	}
 	if unreadable != nil || stored.Cluster == nil {
 		return nil, fmt.Errorf("%s says that it has format %d, but does not; nothing was changed", path, stored.Version)
+	}
+	if stored.Floor != 0 {
+		floor = stored.Floor
+		stored.Cluster.changedOver = true
 	}
 	if floor != stored.Cluster.neededFloor() {
 		stored.Cluster.savedFloor = floor

@@ -23,6 +23,13 @@ func (i *Identity) neededFloor() version.Number {
 	return floor
 }
 
+// needsChangeoverMark reports whether a node's folder must keep out the release of version.Fourth, though that is its floor. A cluster that
+// comes here from an earlier version gives its logs a changeover (table.Changeover). That release would ignore it, and its copies would differ.
+func (k *Keeper) needsChangeoverMark(next *Identity) bool {
+	mayChangeOver := k.changedOver || (next.Map != nil && next.Map.Gate.Active < version.Fourth)
+	return mayChangeOver && max(next.neededFloor(), k.SavedFloor()) == version.Fourth
+}
+
 // loadedFloor returns the floor that Load found.
 func (i *Identity) loadedFloor() version.Number { return cmp.Or(i.savedFloor, i.neededFloor()) }
 
@@ -49,7 +56,7 @@ func (k *Keeper) SaveFloor(logger *slog.Logger) error { return patient.Retry(log
 func (k *Keeper) saveFloor() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.SavedFloor() >= k.current.neededFloor() {
+	if k.SavedFloor() >= k.current.neededFloor() && k.changedOver == k.needsChangeoverMark(k.current) {
 		return nil
 	}
 	if err := k.save(k.current); err != nil {
@@ -62,8 +69,10 @@ func (k *Keeper) saveFloor() error {
 func (k *Keeper) save(next *Identity) error {
 	floored := *next
 	floored.savedFloor = max(next.neededFloor(), k.SavedFloor())
+	floored.changedOver = k.needsChangeoverMark(next)
 	err := k.write(&floored, k.folder, k.name)
 	if err == nil {
+		k.changedOver = floored.changedOver
 		k.savedFloor.Store(uint32(floored.savedFloor))
 	}
 	if k.mirror != "" {
