@@ -4,6 +4,9 @@
 //
 // Give one node of each region. Transfers begin at fixed times, whatever has become of the earlier ones, and are timed from
 // then. Each buyer keeps her token, and a few are far busier than the rest. It exits with status 1 if any answer was wrong.
+//
+// With --checkout each transfer is a script, which also checks and takes the stock of three items, and writes an order.
+// Every order wants the first of them.
 package main
 
 import (
@@ -26,8 +29,20 @@ var (
 	addresses = flag.String("addresses", "127.0.0.1:7000", "one node of each region, separated by commas")
 	rate      = flag.Int("rate", 5000, "transfers a second, in all regions together")
 	duration  = flag.Duration("duration", 20*time.Second, "how long to send for")
+	checkout  = flag.Bool("checkout", false, "make each transfer a checkout of three items")
 	buyers    = flag.Int("buyers", 30_000, "accounts that pay")
 )
+
+const items, firstStock = 100, 1_000_000_000
+
+// checkoutScript takes the keys of the buyer, the seller, the order and the items. It gives what a plain transfer does.
+const checkoutScript = `
+for item = 4, 6 do
+  if tonumber(redis.call('GET', KEYS[item])) < 1 then return redis.error_reply('sold out') end
+end
+for item = 4, 6 do redis.call('DECR', KEYS[item]) end
+redis.call('SET', KEYS[3], ARGV[1])
+return {redis.call('DECR', KEYS[1]), redis.call('INCR', KEYS[2])}`
 
 // A run has its own keys. Each transfer moves one unit, so the seller's balance after it is its place in the order.
 type run struct {
@@ -57,6 +72,13 @@ func main() {
 	for buyer := range *buyers {
 		r.sessions = append(r.sessions, r.regions[buyer%len(r.regions)].Session())
 	}
+	stock := map[string]string{}
+	for item := range items {
+		stock[r.stock(item)] = strconv.Itoa(firstStock)
+	}
+	if err := r.sessions[0].MSet(context.Background(), stock); err != nil {
+		log.Fatal(err)
+	}
 	r.send()
 	r.audit()
 	for region, times := range r.times {
@@ -76,6 +98,8 @@ func (r *run) account(buyer int) string { return r.tag + strconv.Itoa(buyer) }
 
 func (r *run) seller() string { return r.tag + "seller" }
 
+func (r *run) stock(item int) string { return r.tag + "stock" + strconv.Itoa(item) }
+
 func (r *run) send() {
 	popularity := mathrand.NewZipf(mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0)), 1.1, 50, uint64(*buyers-1))
 	var running sync.WaitGroup
@@ -88,8 +112,21 @@ func (r *run) send() {
 	running.Wait()
 }
 
+// pay returns the two balances that it has left.
+func (r *run) pay(buyer int) ([]any, error) {
+	session := r.sessions[buyer]
+	if !*checkout {
+		return session.Atomic(context.Background(), client.Step{"DECR", r.account(buyer)}, client.Step{"INCR", r.seller()})
+	}
+	second, third := 1+mathrand.IntN(items/2), 1+items/2+mathrand.IntN(items/2-1)
+	keys := []string{r.account(buyer), r.seller(), r.tag + "order" + rand.Text(), r.stock(0), r.stock(second), r.stock(third)}
+	reply, err := session.Eval(context.Background(), checkoutScript, keys, fmt.Sprint(buyer, 0, second, third))
+	balances, _ := reply.([]any)
+	return balances, err
+}
+
 func (r *run) transfer(buyer int, due time.Time) {
-	replies, err := r.sessions[buyer].Atomic(context.Background(), client.Step{"DECR", r.account(buyer)}, client.Step{"INCR", r.seller()})
+	replies, err := r.pay(buyer)
 	took := time.Since(due)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -113,6 +150,9 @@ func (r *run) audit() {
 	for buyer := range *buyers {
 		keys = append(keys, r.account(buyer))
 	}
+	for item := range items {
+		keys = append(keys, r.stock(item))
+	}
 	for _, region := range r.regions {
 		session := region.Session()
 		if _, _, err := session.Get(context.Background(), client.Strong, r.seller()); err != nil {
@@ -123,6 +163,14 @@ func (r *run) audit() {
 			log.Fatal(err)
 		}
 		sum, _ := strconv.ParseInt(found[r.seller()], 10, 64)
+		taken := int64(0)
+		for item := range items {
+			left, _ := strconv.ParseInt(found[r.stock(item)], 10, 64)
+			taken += firstStock - left
+		}
+		if *checkout && taken != 3*sum {
+			r.wrong++
+		}
 		for buyer, paid := range r.paid {
 			balance, _ := strconv.ParseInt(found[r.account(buyer)], 10, 64) // or it is missing
 			if sum += balance; balance > -paid || balance < -paid && len(r.failed) == 0 {
