@@ -23,6 +23,8 @@ var severalKeysMutants = []mutant{
 		"core/regional/repair_staged.go", "range write.receipt.bundled.deltas", "range bundled(nil).deltas"},
 	{"bundle-vetted", "TestAPurgeVoidsABundleWhole", "",
 		"core/regional/streams_record.go", "deltas = deltasIn(record)", ""},
+	{"bundle-lost-backup", "TestNoReaderSeesHalfATransactionWhoseBundlesTwoRegionsHaveLost", "",
+		"core/regional/apply.go", "m.streams.taps.require(m.Visible())", ""},
 	{"other-key-lost", "TestATransactionOnSeveralKeysThatTheLogLostComesBackWholeAndOnce", "",
 		"core/replica/several.go", "r.mayLackStrongOrphan(key, theirs)", "false"},
 	{"other-key-marked", "TestATransactionOnSeveralKeysThatTheLogLostComesBackWholeAndOnce", "",

@@ -301,5 +301,6 @@ func (m *Machine) applyReceive(batch Batch) {
 func (m *Machine) applyCloseGaps(opened uint64, past hlc.Vector) {
 	if opened == m.streams.gapsOpened && m.admit(0, past) {
 		m.streams.gapFrom = hlc.Vector{}
+		m.streams.taps.require(m.Visible())
 	}
 }

@@ -22,6 +22,8 @@ type Tap struct {
 	writes []tapped
 	room   int
 	err    error
+	// least is what a cut must include.
+	least hlc.Vector
 }
 
 type tapped struct {
@@ -54,9 +56,19 @@ func (open taps) spoil() {
 	}
 }
 
+// require is for when gaps close. What they had lost has come back key by key, so an earlier cut may part a transaction.
+func (open taps) require(past hlc.Vector) {
+	for _, tap := range open {
+		tap.least = tap.least.Join(past)
+	}
+}
+
 // Between returns the writes that are within cut and came after the image. An
 // earlier one must not be merged again: the image may have dropped its tombstone.
 func (t *Tap) Between(image *Image, cut hlc.Vector) (deltas []cell.Delta, err error) {
+	if !t.least.Within(cut) {
+		return nil, errTapBypassed
+	}
 	for _, write := range t.writes {
 		r := wire.NewReader(write.record)
 		if vector := decodeStreamed(r).vector; vector[write.origin] > image.Extent.Revealed[write.origin] && vector.Within(cut) {

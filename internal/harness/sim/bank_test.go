@@ -14,6 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 func TestNoReaderSeesHalfATransferUnderRandomFaults(t *testing.T) {
@@ -346,4 +347,68 @@ func TestTransfersToAHotKeyTakeOneRoundTripAndFewBundles(t *testing.T) {
 		s.visit(us).gets(strong, "GET {t}hot", fmt.Sprint(perSecond))
 		s.tiesEnd()
 	})
+}
+
+// ap has the agreed state, in which the ties have ended, but the bundles were still in the backlogs that are destroyed.
+// The keys are then published again one by one, the first of every pair long before the second.
+func TestNoReaderSeesHalfATransactionWhoseBundlesTwoRegionsHaveLost(t *testing.T) {
+	const pairs = 300
+	stageTransactions(t, func(limits *node.Limits) { limits.ChunkBytes = 200 }, func(s scene) {
+		heal := s.isolate(s.in(ap)...)
+		s.fillShard(us, 0, "a", 3000)
+		s.fillShard(eu, 0, "b", 3000)
+		s.settleBetween(us, eu)
+		s.Together(pairs, func(pair int) {
+			request := transactionOf("", fmt.Sprint("INCR {t}a", pair), fmt.Sprint("INCR {t}b", pair))
+			request.Once = []byte("id")
+			s.expect(s.insist(s.in(us), request, 20*time.Second).Error == nil, "a transaction fails")
+		})
+		s.Sleep(5 * time.Second)
+		heal()
+		hasThem := func(machine *world.Machine) (has bool) {
+			machine.Visit(func(n *node.Node) { has = n.Replica(0).Agreed().Record([]byte("{t}a0")).Cell("").Live() })
+			return has && !s.holdsTies(machine)
+		}
+		s.expect(s.Until(time.Minute, func() bool { return all(s.in(ap), hasThem) }), "ap does not catch up")
+		heal = s.isolate(s.in(ap)...)
+		s.visit(ap).gets(eventual, "GET {t}a0", "nil")
+		s.awaitDurable(s.in(ap)...)
+		s.restartOn(us, emptyDisks)
+		s.restartOn(eu, emptyDisks)
+		heal()
+		whole, backups := 0, 0
+		s.Together(12, func(index int) {
+			for began := s.Now(); (whole < 3000 || backups < 5) && s.Now() < began+time.Minute; s.Sleep(time.Millisecond) {
+				pair, machine := s.Random.IntN(pairs), s.Machines[index%9]
+				first, second := fmt.Sprint("{t}a", pair), fmt.Sprint("{t}b", pair)
+				switch {
+				case index >= 9:
+					backups += s.backsUpPairs(s.in(hlc.Region(index - 9))[0], pairs)
+				case pair%2 == 0:
+					read := parse(pick(s.Random, eventual, causal), "MGET", first, second)
+					shown := printed(s.callAsServer(machine, &read))
+					s.expect(shown != "[1 nil]" && shown != "[nil 1]", "at %v, a %v MGET gives %s", machine, read.Level, shown)
+				case s.showsBoth(machine, eventual, first, second):
+					whole++
+				}
+			}
+		})
+		s.expect(whole > 0 && backups > 0, "the transactions show whole to %d reads and in %d backups", whole, backups)
+	})
+}
+
+// backsUpPairs requires that a backup has both keys of each pair or neither. It returns 1 if one was made that has any.
+func (s scene) backsUpPairs(machine *world.Machine, pairs int) (found int) {
+	frozen := frozenShard{machine: machine}
+	defer frozen.release()
+	if !s.freeze(&frozen, 0) {
+		return 0
+	}
+	cells := s.readAt(&frozen, 0, frozen.image.Visible)
+	for pair := range pairs {
+		first, second := cells[table.Place(fmt.Append(nil, "{t}a", pair), "")], cells[table.Place(fmt.Append(nil, "{t}b", pair), "")]
+		s.expect(first == second, "at %v, a backup from %v has %q and %q of pair %d", s.Now(), machine, first, second, pair)
+		found = max(found, len(first))
+	}
+	return found
 }
