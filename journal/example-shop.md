@@ -3,7 +3,7 @@
 No transaction spans two items' stock, and `CONFIRM` cannot be undone. The earlier example charged first and confirmed
 afterwards. Reading it showed three gaps. If one item was confirmed and another had lapsed and sold out, a paid order
 waited for ever. Only the buyer's own retry finished an order. And two order ids could buy one cart twice.
-[The shop](../examples/shop/README.md) replaces it. The options that lost were reasoned through, and not built.
+A checkout by reservations replaced it, and has since given way to [one script](#one-script). The options that lost were reasoned through, and not built.
 
 ## One item is confirmed, and another has lapsed
 
@@ -41,3 +41,19 @@ woken processes reservations of 1 ms, to save waiting, so they could buy nothing
 
 A wrong guess: adding to the cart took 2 s in the browser's test during a cut, which looked like a stall in the store.
 With `curl` it took 15 to 17 ms. The time was the browser's, on a crowded machine.
+
+## One script
+
+All of the above is about the earlier checkout, which is kept as [a patch](example-shop-across-shards.patch) for shops whose stock must span shards.
+Once a [script could name several keys](several-keys-at-once.md), the stock, the order and its listing for the sweep became one step under one tag.
+
+| for three items | with reservations | with one script |
+| --- | ---: | ---: |
+| calls to the store, the card's stand-in included | 17 | 5 |
+| of those, strong ones | 12 | 3 |
+| lines of Go and Lua in the checkout and its sweep | 362 | 171 |
+| outcomes | paid, called off, or paid in part | paid, or nothing |
+
+The cart stays outside the tag, so that it is spread over all shards and works in a cut. So the script cannot empty it, and keeps a set of the lines that
+have been bought instead. The list of unfinished orders is one hash that every checkout writes. That suits this shop, but each publication compares
+the whole hash with its tombstones, so a far busier one should have several lists.

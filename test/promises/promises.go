@@ -33,6 +33,7 @@ var checkPromises = map[string]string{
 	"feed":         "P130",
 	"sets":         "P140",
 	"transaction":  "P1 P160 P166",
+	"transfer":     "P162",
 	"watch":        "P161",
 	"scan":         "P50",
 	"reserve":      "P1 P100",

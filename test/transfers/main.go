@@ -1,6 +1,6 @@
 // Transfers measures transactions that each move money from some buyer's account to one seller's, all in one slot.
 //
-//	go run ./test/transfers --addresses 127.0.0.1:7000,127.0.0.1:7100,127.0.0.1:7200 --rate 5000
+//	go run ./test/transfers --addresses 127.0.0.1:7000,127.0.0.1:7003,127.0.0.1:7006 --rate 5000
 //
 // Give one node of each region. Transfers begin at fixed times, whatever has become of the earlier ones, and are timed from
 // then. Each buyer keeps her token, and a few are far busier than the rest. It exits with status 1 if any answer was wrong.
