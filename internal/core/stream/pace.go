@@ -21,6 +21,9 @@ const (
 	leastSpeed = 3
 	// Turns may hold it to less, since a busy lane cannot reveal three times the usual writes and stay quick.
 	leastSpeedInTurns = 2
+	// Nobody waits for a fold, and it has the disk write several times its size. So beside a crowd, a stream pauses
+	// for at least so long after a whole step. That begins at its most, and falls only while writes are nearly as quick as usual.
+	leastFoldPause, mostFoldPause = 25 * time.Millisecond, 125 * time.Millisecond
 	// A batch belongs to a backlog if it is this old. A drain is over, and so are writes, after as long without any.
 	paceMemory = time.Second
 )
@@ -35,6 +38,8 @@ type Pace struct {
 	pause          time.Duration
 	usual          time.Duration // how long a write takes outside a drain
 	answered, slow int           // in this interval
+	delayed        int           // those of them that took twice as long as usual
+	foldPause      time.Duration
 	adjustedAt     time.Duration
 
 	drainingUntil, writingUntil, readingUntil, crowdedUntil time.Duration
@@ -54,10 +59,14 @@ func (p *Pace) Note(took time.Duration, crowded bool, now time.Duration) {
 		const smoothing = 256
 		p.usual += (min(took, slowAlone) - p.usual) / smoothing
 		p.pause, p.answered, p.slow, p.adjustedAt = firstPause, 0, 0, now
+		p.foldPause, p.delayed = mostFoldPause, 0
 		return
 	}
 	if p.answered++; took > 2*p.usual && (took > slowAlone || crowded && took > slowInCrowd) {
 		p.slow++
+	}
+	if took > 2*p.usual {
+		p.delayed++
 	}
 	passed := now - p.adjustedAt
 	if passed < paceInterval {
@@ -68,7 +77,18 @@ func (p *Pace) Note(took time.Duration, crowded bool, now time.Duration) {
 	} else {
 		p.pause -= p.pause * min(passed, paceMemory) / paceMemory
 	}
-	p.answered, p.slow, p.adjustedAt = 0, 0, now
+	p.adjustFoldPause()
+	p.answered, p.slow, p.delayed, p.adjustedAt = 0, 0, 0, now
+}
+
+func (p *Pace) adjustFoldPause() {
+	const delayedShare = 4
+	if p.delayed*delayedShare > p.answered {
+		p.foldPause += p.foldPause / 4
+	} else {
+		p.foldPause -= p.foldPause / 16
+	}
+	p.foldPause = min(max(p.foldPause, leastFoldPause), mostFoldPause)
 }
 
 // share notes that a drain goes on, and returns the pause after size bytes of a kind of work, of which perPause are
@@ -123,8 +143,9 @@ func (p *Pace) foldStep(chunkBytes int, last regional.FoldStep, now time.Duratio
 	rowBytes := max(last.Bytes/max(last.Rows, 1), usualRowBytes)
 	if p.crowded(now) {
 		size = min(size, rowsInCrowd*rowBytes)
+		pause = p.foldPause * time.Duration(size) / time.Duration(max(chunkBytes/4, 1))
 	}
-	return size, max(p.share(size, foldedPerPause, now), p.turn(toFold(size, size/rowBytes), math.MaxInt64, now))
+	return size, max(pause, p.share(size, foldedPerPause, now), p.turn(toFold(size, size/rowBytes), math.MaxInt64, now))
 }
 
 // ReplayDivisor returns by how much to divide what strong logs that are far behind may apply in one turn.

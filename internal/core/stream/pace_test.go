@@ -206,3 +206,13 @@ func TestNoQueueOfTurnsKeepsAStreamFromGaining(t *testing.T) {
 		t.Errorf("the queue is %v long", pause)
 	}
 }
+
+func TestAFoldGivesWayToWritesThatAreNotYetSlow(t *testing.T) {
+	for latency, want := range map[time.Duration]time.Duration{4 * time.Millisecond: leastFoldPause, 8 * time.Millisecond: mostFoldPause} {
+		p := calm(3 * time.Millisecond)
+		p.run(10*time.Second, true, true, always(latency))
+		if _, pause := p.foldStep(256<<10, regional.FoldStep{Bytes: 1000, Rows: 1}, p.now); pause != want {
+			t.Errorf("beside writes of %v, a step of a fold waits for %v, not %v", latency, pause, want)
+		}
+	}
+}
