@@ -3,11 +3,14 @@ package driver
 import (
 	"errors"
 	"slices"
+	"time"
 )
 
 const (
 	leastReadBytes   = 4 << 10
 	initialReadBytes = 16 << 10
+	// longestIdle is as in the clients. A node closes a connection that brings a write with an id after minutes of silence.
+	longestIdle = 30 * time.Second
 )
 
 // connection is a pipelined, non-blocking socket. It takes calls while it is
@@ -16,6 +19,7 @@ type connection struct {
 	node   *node
 	lane   Lane
 	socket *socket // nil until dialled
+	usedAt time.Time
 
 	calls    []*Call // calls[answered:] await replies, oldest first
 	answered int
@@ -30,6 +34,7 @@ func (c *connection) push(call *Call) {
 		c.calls, c.answered = slices.Delete(c.calls, 0, c.answered), 0
 	}
 	c.calls = append(c.calls, call)
+	c.usedAt = call.sent
 	c.output = append(c.output, call.wire...)
 }
 

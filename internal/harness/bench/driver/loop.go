@@ -201,6 +201,8 @@ func (l *Loop) inspect() {
 	for _, c := range l.polled {
 		if calls := c.waiting(); len(calls) > 0 && l.now.Sub(calls[0].sent) > patience {
 			l.drop(c, TimedOut, fmt.Errorf("no reply in %v", patience))
+		} else if len(calls) == 0 && l.now.Sub(c.usedAt) > longestIdle {
+			l.hangUp(c)
 		}
 	}
 	for _, each := range l.nodes {
@@ -212,7 +214,7 @@ func (l *Loop) inspect() {
 }
 
 func (l *Loop) open(target *node, lane Lane) *connection {
-	c := &connection{node: target, lane: lane}
+	c := &connection{node: target, lane: lane, usedAt: l.now}
 	target.connections[lane] = append(target.connections[lane], c)
 	l.connections = append(l.connections, c)
 	l.dialing.Go(func() {
@@ -254,10 +256,15 @@ func (l *Loop) drop(c *connection, class command.Class, cause error) {
 
 // remove ends a connection, marks its node down, and returns the calls that it held.
 func (l *Loop) remove(c *connection, cause error) []*Call {
+	c.node.down, c.node.redialAt, l.lastFault = true, l.now.Add(redialEvery), cause
+	return l.hangUp(c)
+}
+
+// hangUp is remove for a connection that may have nothing wrong with it.
+func (l *Loop) hangUp(c *connection) []*Call {
 	same := func(other *connection) bool { return other == c }
 	l.connections = slices.DeleteFunc(l.connections, same)
 	c.node.connections[c.lane] = slices.DeleteFunc(c.node.connections[c.lane], same)
-	c.node.down, c.node.redialAt, l.lastFault = true, l.now.Add(redialEvery), cause
 	c.socket.release()
 	calls := c.waiting()
 	c.socket, c.calls, c.answered = nil, nil, 0
