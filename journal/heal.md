@@ -22,7 +22,7 @@ with the rush ended 4 s before the heal, on 32 Xeon cores. That leaves 2.4 milli
 | keys that reads fold on demand | 6% of the lane, for a few seconds | |
 | revealing what was written meanwhile | 6 to 8 µs a write during a fold, against 2 | 0.3 s after a short leap |
 
-So a heal needs about 5 s of a lane before it can end, and 15 s leave room for that. **The cause was not the sum, but the lumps.** Every bound was for one stream or one log, a lane has
+So a heal needs about 5 s of a lane before it can end, and 15 s leave room for that. (The disk is [another matter](#ten-minutes).) **The cause was not the sum, but the lumps.** Every bound was for one stream or one log, a lane has
 twelve streams and twelve logs, and they all began together. One turn sent 48 parts, or revealed 12,000 writes, or folded six steps of 1,500 keys. Such turns took 50 to 150 ms, and a write passes through five.
 
 ## What was done
@@ -46,7 +46,34 @@ Each row of the next table is one run, and adds to the one above. The changes wi
 | turns, steps by rows, fewer copies, splices and refusals | 8.3 s | 210, 133, 59, 91, 174, 51, 62, 54, 155 | 6 |
 | pieces, the slow window, resting relays and the shared budget | 6.8 s | 87, 73, 174, 55, 71, 61, 232, 19, 23 | 16 |
 
-The two peaks of the last row were the ends of drains, which were then paced too.
+The two peaks of the last row were the ends of drains, which were then paced too. That has had no run of its own.
+
+On nine machines with cold data, thirty merges ran at once in the pool that fetches keys, and the majority answered a sixth of its requests for 20 s. Merges now use the pool for scans,
+and a busy lane runs one at a time. That has not been tried on those machines.
+
+## Ten minutes
+
+**The aim is missed, and by far.** One run of `catch-up --peak 400000 --calm-seconds 5 --after-seconds 40` on a quiet EPYC, with two lanes a node, left 21.7 million writes. No answer was wrong.
+Every level worked after 54 s, which was 14 s after the load had stopped. The worst second's causal p99 was 2,179 ms, and over 126,000 weaker requests were refused in their own regions.
+The earlier code was not run on that machine, so we do not know how it would have fared. It took 22 s on a Xeon.
+
+| seconds after the heal | the one disk wrote, MiB/s | a commit took, ms | a second's causal p99, ms |
+| --- | --- | --- | --- |
+| in the cut | 190 to 490 | 1 to 3 at its end | |
+| 0 to 11 | 570 to 1,000 | 2 to 13 | 56 to 211 |
+| 12 to 30 | 340 to 500, near its limit once the burst is spent | 16 to 53, and once 483 | 144 to 1,343, and later up to 2,179 |
+
+The busiest lanes were 40 to 85% busy in those first seconds, so **the limit has moved to the disk.** A node of `ap` had 669 MiB of spans. If the others had two thirds of that, the nine nodes store 4.5 GiB, and write it twice: to the
+log and to a checkpoint. With the strong logs' snapshots and the clients' own writes, that is more than the disk's burst of 10 GiB, before any compaction. In the short runs the disk wrote three times the spans' size while they
+arrived, and almost four times more in the fold. Once it was slow, leaders changed over 200 times, and some merged again. No pace can give both 15 s and quick commits there.
+
+The next step is still to write each block once, and outside Pebble. Nine machines would also have nine disks.
+
+Two changes came from a shorter run that met the same limit, and are in the run above. A fold pauses for longer while a quarter of the writes take twice their usual time. And throttles did not take the wait for a sync for a queue ([the patch](heal-disk-delay.patch)).
+The second was then taken out: it lets in a crowd that `TestACrowdIsRefusedOnlyWhileWritesAreSlow` wants refused, and the run showed no gain from it. Both were also in the [trials of floods](overload.md#a-second-look).
+
+The run also had hundreds of thousands of failures in its first seconds, which we put down to the generator. Its spare connections had been silent through the cut, the nodes close such a one when it brings
+a write with an id, and the generator then took them for down. It now closes idle connections, as the clients do. That reading has not been confirmed by another run.
 
 ## What failed, and what was not built
 

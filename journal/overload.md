@@ -56,3 +56,22 @@ for each node, so the queue is probably in the generator, but that was not check
 
 A flood at first began after 250 ms of unread input on four connections. Six loaders that each sent 1,000 writes and waited for them were then refused 2,817 times, where the
 release before had refused none. It now takes a second. The floods above were measured with the shorter time.
+
+## A second look
+
+The aim is still missed, and nothing here has changed the product. A build whose limits could be set at run time took two floods of 10 s on 12 EPYC cores, once for each row. The ranges are of the last seven seconds.
+The flood of writes was 400,000 a second, on four connections from each thread to each node.
+
+| | the shop: thousands answered; read p99; write p99 | writes: thousands answered; causal write p99 |
+| --- | --- | --- |
+| the usual limits | 617 to 791; 336 to 518; 737 to 1,319 | 134 to 202; 385 to 791 |
+| throttles close at 80 ms, and not 250 | 792 to 843; 173 to 295; 299 to 799 | 140 to 189; 285 to 528 |
+| that, with a margin of 40 ms, and not 25 | 816 to 901; 186 to 461; 336 to 1,028 | 130 to 158; 261 to 541 |
+
+- **The least busy region never closes its throttles.** In a run of 17 s, a node of `ap` had hundreds of writes in progress for one shard throughout, while `us` was down to eight, and had to apply them all. Closing at 80 ms
+  is the best of the rows. It was not taken, since loaders that keep thousands of writes in progress would then be refused, and those were not tried.
+- **A flood on two connections a node closes nothing.** Each may have 1,024 requests open, which the core answers in time, and the rest wait for a second in the sockets. The server takes that for a loader. The
+  benchmark's flood of writes had become such a one, and now has more connections.
+- **The lanes are starved.** In the shop's flood a leader's lane got half a core, and its clients' loop the other half, since a server refuses only enough to keep up. Leaders handed over 40 to 100 times in each pair of floods.
+- **A quota for starved nodes lost.** While writes were slow, a lane was busy and threads waited for processors, the server cut the rate at which it took any request ([the patch](overload-quota.patch)). In one run the shop fell to about
+  400,000 answers a second, and the write p99 was still 197 to 557. The regions that were not yet refusing took what the others gave up. A second trial, with throttles that closed at 80 ms, ended without a result, and we did not learn why.
