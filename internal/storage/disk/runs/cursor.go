@@ -180,7 +180,11 @@ func (m *merged) start(runs []run, asked query) {
 
 // include adds one of some runs to the walk. If a row has been given, the run must have none before that.
 func (m *merged) include(runs []run, position int, asked query) {
-	pieces := runs[position].overlapping(asked.names)
+	pieces := runs[position].pieces
+	if len(pieces) == 1 && !pieces[0].file.mayHold(asked.family) {
+		return // as for most runs, whose bounds would each be a miss of the processor's cache
+	}
+	pieces = runs[position].overlapping(asked.names)
 	if m.err != nil || len(pieces) == 0 || (len(pieces) == 1 && !pieces[0].file.mayHold(asked.family)) {
 		return
 	}
