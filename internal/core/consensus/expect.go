@@ -91,7 +91,9 @@ func (g *Group) keysMayBeQueued() bool {
 	if count := g.Foreseen(); count != wait.foreseen {
 		wait.foreseen, wait.movedAt = count, g.Clock.Elapsed()
 	}
-	return g.Clock.Since(wait.movedAt) < g.config.Heartbeat && g.Clock.Since(wait.heardAt) < longestInQueue
+	// To give up costs a read in the core for each key, so a disk's hiccup is no reason to if there are many.
+	patience := max(g.config.Heartbeat, min(time.Duration(*wait.fetches)*time.Millisecond, time.Second))
+	return g.Clock.Since(wait.movedAt) < patience && g.Clock.Since(wait.heardAt) < longestInQueue
 }
 
 // sendForKeys starts a round, and reports whether it has anything to wait for.

@@ -221,7 +221,7 @@ func (k keeper) Evict(owner arena.Owner, key, content []byte) (keep int) {
 	var record Record
 	table, reader := k[owner], wire.NewReader(content)
 	switch record.unpackStub(reader); {
-	case record.savedBy > table.durable:
+	case record.savedBy > table.durable || table.keepsDue(key, content):
 		return len(content)
 	case reader.More():
 		table.dropped = true

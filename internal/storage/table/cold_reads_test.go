@@ -52,7 +52,12 @@ func (s *busyCore) ReadLater(read, done func()) {
 }
 
 // coldTables returns tables that share a cache and rows, with nothing cached. Each key has one cell of a size.
-func coldTables(tables, keys int, name string, size int) (opened []*table.Table) {
+func coldTables(tables, keys int, name string, size int) []*table.Table {
+	_, opened := coldTablesAndCache(tables, keys, name, size)
+	return opened
+}
+
+func coldTablesAndCache(tables, keys int, name string, size int) (cache *table.Cache, opened []*table.Table) {
 	store := memory.New()
 	store.ShowOnlyDurable()
 	space := disk.Space{Reader: store, Prefix: []byte("t")}
@@ -64,11 +69,11 @@ func coldTables(tables, keys int, name string, size int) (opened []*table.Table)
 	batch := new(disk.Batch)
 	store.Write(batch, written.Checkpoint(batch))
 	store.Sync(1)
-	cache := table.NewCache(16<<20, table.Secrets{}, nil)
+	cache = table.NewCache(16<<20, table.Secrets{}, nil)
 	for range tables {
 		opened = append(opened, table.Open(space, cache))
 	}
-	return opened
+	return cache, opened
 }
 
 func TestFetchesThatWaitForTheCoreAreBoundedForTheWholeNode(t *testing.T) {
@@ -150,5 +155,39 @@ func TestAUsersFetchesOfLargeValuesHoldUpNoneOfTheirLightOnes(t *testing.T) {
 	started := len(store.finished)
 	if cold.FetchFor(store, "", light, func() {}); started == keys || len(store.finished) != started+1 {
 		t.Errorf("%d of the flood's fetches started, and %d of the light key's", started, len(store.finished)-started)
+	}
+}
+
+func TestTheKeysThatAnEntryWaitsForOutlastOtherFetches(t *testing.T) {
+	const due, keys = 2000, 12_000
+	cache, opened := coldTablesAndCache(1, keys, "", 4000)
+	cold, store := opened[0], &busyCore{}
+	finishAll := func() {
+		for ; len(store.finished) > 0; store.finished = store.finished[1:] {
+			store.finished[0]()
+			cache.Trim()
+		}
+	}
+	for number := due; number < keys; number++ {
+		cold.Foresee(store, fmt.Append(nil, number))
+	}
+	awaited := cold.Await(func() {
+		for number := range due {
+			cold.ExpectForeseen(store, fmt.Append(nil, number))
+		}
+	}, func() {})
+	if awaited != due {
+		t.Errorf("what was only foreseen left the entry %d fetches of %d", awaited, due)
+	}
+	finishAll()
+	for number := due; number < keys; number++ {
+		cold.Fetch(store, fmt.Append(nil, number), func() {})
+		finishAll()
+	}
+	for number := range due {
+		cold.Record(fmt.Append(nil, number))
+	}
+	if cache.Waits() > 0 {
+		t.Errorf("the core read %d of the entry's keys", cache.Waits())
 	}
 }

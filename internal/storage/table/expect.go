@@ -62,6 +62,7 @@ func (t *Table) Foresees() bool {
 // It is only for the inside of Await.
 func (t *Table) ExpectForeseen(store disk.Store, key []byte) (large *Record) {
 	t.expectBlocks(store, key)
+	t.noteDue(key)
 	lacks, large := t.lacksForWrite(key)
 	if lacks && t.join(store, turn{foreseen: true, due: true}, key, false, t.awaiting.done) {
 		t.awaiting.fetches++
@@ -97,6 +98,7 @@ type awaiting struct {
 func (t *Table) Await(expect, done func()) (fetches int) {
 	gathered := awaiting{done: done}
 	t.awaiting = &gathered
+	t.forgetDue()
 	expect()
 	t.awaiting = nil
 	return gathered.fetches

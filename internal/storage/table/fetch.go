@@ -144,7 +144,7 @@ func (t *Table) join(store disk.Store, whose turn, key []byte, threadsToo bool, 
 	f := t.fetches[string(key)]
 	ahead := whose.foreseen || t.awaiting != nil
 	switch {
-	case f == nil && !t.mayFetchMore(ahead):
+	case f == nil && !t.mayFetchMore(whose):
 		return false
 	case f == nil:
 		threadsToo = threadsToo || t.folding.shared.Load().mayAddTo(key, 0) // as in lacksForWrite
@@ -165,9 +165,14 @@ func (t *Table) join(store disk.Store, whose turn, key []byte, threadsToo bool, 
 	return true
 }
 
-func (t *Table) mayFetchMore(ahead bool) bool {
-	if ahead {
+// mayFetchMore keeps half of a log's fetches for the entry that waits. A backlog is received faster than its keys can be
+// read, and what is only foreseen would otherwise leave that entry none.
+func (t *Table) mayFetchMore(whose turn) bool {
+	switch {
+	case t.awaiting != nil:
 		return t.lookedAhead < mostLookedAhead
+	case whose.foreseen:
+		return t.lookedAhead < mostLookedAhead/2
 	}
 	return len(t.fetches)-t.lookedAhead < mostFetches
 }

@@ -60,6 +60,7 @@ type Table struct {
 	excerptFetches map[excerptID]*excerptFetch
 
 	changes        disk.Batch
+	due            dueKeys
 	late           lateRows
 	scores         scoreChanges
 	pinned         int // about the size of the elements that are cached with keys which have changed
