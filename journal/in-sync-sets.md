@@ -66,4 +66,5 @@ An independent test on real processes found no loss and no wrong answer, but thr
 | The same cut, and one of the two returns | The survivor waited 10 s for the register | It gives the attempt up when the register closes |
 | All five processes stop, a cut begins, and four start | The shard waited for the heal, against P33 | Arbiters keep their processes and grants in the memento too |
 
-A lone voter beside a vacant slot records no such promise, so we expect that it can still meet the first history. That was not tried.
+A script then showed the first history with no set, beside a vacant slot, if the cut began 1.04 to 1.07 s after the second death. So from version 5 every member
+that sets out to go alone makes that promise.

@@ -8,4 +8,7 @@
 
 **What was tried.** A [lone voter](../lone-voter.md) keeps the shard's stream going if the deaths are 15 s apart. `release` lets the other shards go on, but needs an operator.
 
-**Tests.** Those in `sim/heldback_test.go` are marked as known bugs. The standing check's `stopped-shard` expects it, and its `release` checks the remedy.
+[In-sync sets](../in-sync-sets.md) end it for deaths at any interval, in regions of five machines or more. It stays for regions of four, in a cut, if all three machines
+or an arbiter go too, and if the survivor had been excused for lateness within the last second or so.
+
+**Tests.** Those in `sim/heldback_test.go` that keep no set are marked as known bugs. The standing check's `stopped-shard` expects it, and its `release` checks the remedy.

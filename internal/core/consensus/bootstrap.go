@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -174,6 +175,8 @@ func (g *Group) proposeBootstrap(decision recovery.Decision, generation uint64) 
 	g.takeNewID()
 	if decision.InSync {
 		g.member.inSync.grant = granted // for another attempt, since the others can apply nothing more meanwhile
+	}
+	if decision.Alone && !g.Alone() && g.Peers.Version() >= version.Fifth {
 		// The register may take this founding long after it was given up. The promise has any later bootstrap come after it.
 		g.promiseTerm(term, g.self, decision.Lives())
 		g.Counters["attempts to go on alone"]++
@@ -199,7 +202,7 @@ func (g *Group) pressForPromises() {
 	switch {
 	case m.appends > 0 || m.raft != nil || g.Clock.Since(m.startedAt) > patience:
 		g.endProposal()
-	case b.decision.InSync && !g.mayRegister():
+	case b.decision.Alone && !g.mayRegister():
 		g.endProposal() // another member may be back, with which it needs no register
 	case !g.kept.saved():
 	case promised && g.awaitsStruck():

@@ -261,34 +261,47 @@ func TestARegionWhoseProcessesAllRestartGoesOnInACutWithoutOneMember(t *testing.
 }
 
 // cutOffWhileTheLastRegisters has its founding reach the strong log, and no answer come back.
-func (i inSync) cutOffWhileTheLastRegisters() (heal func()) {
-	i.kill(i.pair()...)
-	entered := func(m *world.Machine) bool { return m.Status().Counters["attempts to go on alone"] > 0 }
-	for end := i.Now() + 3*time.Second; !entered(i.last) && i.Now() < end; {
-		i.Sleep(time.Millisecond)
+func (l lonely) cutOffWhileTheLastRegisters() (heal func()) {
+	l.first.Kill()
+	l.second.Kill()
+	began := func() bool { return l.last.Status().Counters["attempts to go on alone"] > 0 }
+	for end := l.Now() + 3*time.Second; !began() && l.Now() < end; {
+		l.Sleep(time.Millisecond)
 	}
-	i.Sleep(30 * time.Millisecond)
-	heal = i.isolate(i.in(us)...)
-	i.Sleep(time.Second)
-	i.expect(entered(i.last) && !i.isAlone(), "the founding was not cut short")
+	l.Sleep(30 * time.Millisecond)
+	heal = l.isolate(l.in(us)...)
+	l.Sleep(time.Second)
+	l.expect(began() && !l.isAlone(), "the founding was not cut short")
 	return heal
 }
 
 func TestAFoundingThatIsEnteredLateLeavesNobodyBehind(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		stageInSync(t, 1, func(i inSync) {
-			heal := i.cutOffWhileTheLastRegisters()
+		script := func(l lonely) {
+			heal := l.cutOffWhileTheLastRegisters()
 			if restarts {
-				restart(i.last)
+				restart(l.last)
 			}
-			restart(i.pair()...)
-			i.Sleep(4 * time.Second)
-			i.kill(i.last)
+			restart(l.first, l.second)
+			l.Sleep(4 * time.Second)
+			l.kill(l.last)
 			heal()
-			i.Sleep(5 * time.Second)
-			i.visitAt(i.first).gets(causal, "SET "+i.key+" again", "OK")
-		})
+			l.Sleep(5 * time.Second)
+			l.visitAt(l.first).gets(causal, "SET "+l.key+" again", "OK")
+		}
+		stageInSync(t, 1, func(i inSync) { script(i.lonely) })
+		stageLonely(t, 2, sized(5, 1), script)
 	}
+}
+
+// It has promised only its own founding, which can have made no quorum without it.
+func TestAVoterThatRestartsAfterAnAttemptStillGoesOnAlone(t *testing.T) {
+	stageLonely(t, 2, sized(5, 1), func(l lonely) {
+		heal := l.cutOffWhileTheLastRegisters()
+		restart(l.last)
+		heal()
+		l.expect(l.Until(5*time.Second, l.isAlone), "the last machine does not go on alone")
+	})
 }
 
 func TestAFoundingThatIsCutShortHoldsUpNoMemberThatReturns(t *testing.T) {

@@ -39,11 +39,10 @@ func (p Poll) missedLoneVoter(m *Member) bool {
 	return fewFounders && m.Disk == Unproven && !m.Trusted && !p.Register.Knows(m.Answer)
 }
 
-// abandonedFounding returns the term of a founding that the member began as the last of an in-sync set, and never wrote, or zero.
+// abandonedFounding returns the term of a founding by rule 4 that the member began and never wrote, or zero.
 // The register may have it or may yet get it, with this member as the only founder. A history that did not list it would then seem left behind.
 func (a Answer) abandonedFounding() uint64 {
-	alone := len(a.PromisedWith) == 1 && len(a.History.InSync.Members) > 0
-	if alone && generationOf(a.Promised) > generationOf(a.Last.Term) {
+	if len(a.PromisedWith) == 1 && generationOf(a.Promised) > generationOf(a.Last.Term) {
 		return a.Promised
 	}
 	return 0
@@ -76,7 +75,7 @@ func (p Poll) goAlone(present []*Member) (decision Decision, possible bool) {
 // mayGoAlone reports whether a member's own log can be believed, and no bootstrap has left it out.
 func (p Poll) mayGoAlone(m *Member) bool {
 	// A bootstrap that it has promised, and whose entry it lacks, may have made the other two a quorum with no founding.
-	mayBeSpared := m.Lapsed && m.Promised > m.Last.Term
+	mayBeSpared := m.Lapsed && m.Promised > m.Last.Term && m.abandonedFounding() == 0
 	return m.Disk == Proven && !mayBeSpared && p.Register.Knows(m.Answer)
 }
 
