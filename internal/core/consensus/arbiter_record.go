@@ -38,7 +38,7 @@ type arbiterRecord struct{ processes []process }
 
 // open adds this process, once no earlier release can run on the disk again.
 func (a *arbiterRecord) open(h *Host, shards iter.Seq[topology.ShardID]) {
-	if a.processes != nil || !h.InSyncSets || h.Peers.Version() < version.Fifth {
+	if a.processes != nil || !h.InSyncSets || h.Peers.Version() < version.Fifth || !mayArbitrate(h) {
 		return
 	}
 	for shard := range shards {
@@ -63,6 +63,17 @@ func (a *arbiterRecord) open(h *Host, shards iter.Seq[topology.ShardID]) {
 		w.Fixed(uint64(listed.disk))
 	}
 	putRow(h, processesRow, w.Bytes, nil)
+}
+
+// mayArbitrate reports whether the region has two machines to spare for a shard.
+func mayArbitrate(h *Host) bool {
+	machines := 1
+	for _, other := range h.Peers.Neighbours() {
+		if h.Peers.Near(other) {
+			machines++
+		}
+	}
+	return machines >= topology.CopiesPerRegion+2
 }
 
 // speaksFor reports whether readGranted covers every grant that an earlier process gave.

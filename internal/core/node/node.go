@@ -113,8 +113,7 @@ type Limits struct {
 	// nodes have one lane and take long pipelines of bare writes. It must be the same on all of a region's nodes. See journal/pipelined-writes.md.
 	Braids bool
 	// InSyncSets lets a shard's last machine in a region go on when the other two die together, so that the region's other shards keep
-	// their checkouts. It acts only in regions of five machines or more, where it lengthens a write. It is off until someone who
-	// did not write it has tried it on real processes. Nodes may differ in it. See journal/in-sync-sets.md.
+	// their checkouts. It acts only in regions of five machines or more. Tests that need a stopped shard turn it off. Nodes may differ in it.
 	InSyncSets bool
 	// ArchiveBytes bounds the archived logs that catch up a member which was long away, for all the node's logs together.
 	ArchiveBytes int64
@@ -128,6 +127,7 @@ type Limits struct {
 // DefaultLimits suits a machine with 2 GiB to spare.
 func DefaultLimits() Limits {
 	return Limits{
+		InSyncSets:         true,
 		CacheBytes:         1120 << 20,
 		LogBytes:           128 << 20,
 		BacklogBytes:       4 << 30,

@@ -282,7 +282,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, limits.BacklogBytes)
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
 	limits.Braids = braids()
-	limits.InSyncSets = inSyncSets(limits.InSyncSets)
+	limits.InSyncSets = inSyncSets()
 	storedBytes := h.sizeRepairs(&limits)
 	setMemoryPolicy()
 	ensureThreads(len(h.lanes))

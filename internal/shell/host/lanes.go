@@ -25,7 +25,7 @@ const (
 	CoresVariable = "TIDEMARK_CORES"
 	// SeveralKeysVariable names the one that turns on server.Config.SeveralKeys, if it is 1.
 	SeveralKeysVariable = "TIDEMARK_SEVERAL_KEYS"
-	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets on if it is 1, and off if it is 0.
+	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets off if it is 0, for tests that need two deaths to stop a shard.
 	InSyncSetsVariable = "TIDEMARK_IN_SYNC_SETS"
 	// ScriptsVariable names the one that turns on server.Config.Scripts, if it is 1.
 	ScriptsVariable = "TIDEMARK_SCRIPTS"
@@ -39,11 +39,8 @@ func braids() bool { return os.Getenv("TIDEMARK_BRAIDS") != "" }
 // severalKeys is the switch for server.Config.SeveralKeys.
 func severalKeys() bool { return os.Getenv(SeveralKeysVariable) == "1" }
 
-// inSyncSets is the switch for node.Limits.InSyncSets.
-func inSyncSets(byDefault bool) bool {
-	setting := os.Getenv(InSyncSetsVariable)
-	return setting == "1" || (byDefault && setting != "0")
-}
+// inSyncSets gives node.Limits.InSyncSets.
+func inSyncSets() bool { return os.Getenv(InSyncSetsVariable) != "0" }
 
 // lane runs one of the core's lanes, with a loop of its own.
 type lane struct {
