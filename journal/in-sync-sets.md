@@ -68,3 +68,13 @@ An independent test on real processes found no loss and no wrong answer, but thr
 
 A script then showed the first history with no set, beside a vacant slot, if the cut began 1.04 to 1.07 s after the second death. So from version 5 every member
 that sets out to go alone makes that promise.
+
+## Results
+
+Fifteen nodes on four cores ran `shop` at 1,500 requests a second, beside counters on the stopped shards and ten checkouts a second that then went abroad.
+Two of `us`'s machines were killed at once in two runs, and stopped with SIGSTOP in a third. The last slow or failed checkout ended after 2.1, 1.7 and 2.0 s.
+`eu` showed every acknowledged increment while the two were away, and the audit of `shop` passed. Writes were back 0.4 to 1.3 s after the machines.
+The standing check's `two-at-once` then passed nine rounds of nine. [Performance](../docs/performance.md#in-sync-sets) has the cost on 15 healthy nodes.
+
+The independent test also measured the price of the longer allowance. A follower that stalls for 50 ms in every 500 is never excused, and its shard's write p99 is 48 ms against 6.
+With 150 ms in every 1,200 it is taken back each second, and the p99 is 79 to 180 ms against 5. A back-off that grows only for a member that is later than its neighbours might give both, and was not tried.

@@ -113,7 +113,8 @@ type Limits struct {
 	// nodes have one lane and take long pipelines of bare writes. It must be the same on all of a region's nodes. See journal/pipelined-writes.md.
 	Braids bool
 	// InSyncSets lets a shard's last machine in a region go on when the other two die together, so that the region's other shards keep
-	// their checkouts. It acts only in regions of five machines or more. Tests that need a stopped shard turn it off. Nodes may differ in it.
+	// their checkouts. It acts only in regions of five machines or more, where a follower that stalls then delays writes.
+	// Nodes may differ in it. See journal/in-sync-sets.md.
 	InSyncSets bool
 	// ArchiveBytes bounds the archived logs that catch up a member which was long away, for all the node's logs together.
 	ArchiveBytes int64

@@ -25,7 +25,7 @@ const (
 	CoresVariable = "TIDEMARK_CORES"
 	// SeveralKeysVariable names the one that turns on server.Config.SeveralKeys, if it is 1.
 	SeveralKeysVariable = "TIDEMARK_SEVERAL_KEYS"
-	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets off if it is 0, for tests that need two deaths to stop a shard.
+	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets off if it is 0.
 	InSyncSetsVariable = "TIDEMARK_IN_SYNC_SETS"
 	// ScriptsVariable names the one that turns on server.Config.Scripts, if it is 1.
 	ScriptsVariable = "TIDEMARK_SCRIPTS"
