@@ -21,7 +21,6 @@ type scenario struct {
 }
 
 func TestCheckout(t *testing.T) {
-	t.Setenv(host.ScriptsVariable, "1")
 	t.Setenv(host.SeveralKeysVariable, "1")
 	nodes, err := devtest.Start(t, dev.Options{NodesPerRegion: 1}).Nodes()
 	check(t, err)

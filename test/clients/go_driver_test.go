@@ -25,7 +25,6 @@ const asDriver = "TIDEMARK_TEST_DRIVER"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asDriver) == "" {
-		os.Setenv(host.ScriptsVariable, "1")
 		os.Setenv(host.SeveralKeysVariable, "1")
 		m.Run()
 		return

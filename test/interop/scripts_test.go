@@ -11,11 +11,9 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/harness/dev"
-	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 func TestScripts(t *testing.T) {
-	t.Setenv(host.ScriptsVariable, "1")
 	c := startCluster(t, dev.Options{RoundTrips: nearby})
 	t.Run("real", c.testScriptsMatchARealServer)
 	t.Run("levels", c.testAScriptTakesATokenAndAnID)

@@ -22,9 +22,6 @@ func (c *caller) addByScripts(stop chan bool, l *signedHash, name string) {
 	least := l.floor() + 1
 	reply, err := takeTurn.Run(c.ctx, c.clients[one(c.rng, c.in(c.region))], []string{l.key}, name).Result()
 	c.hush.RUnlock()
-	if err != nil && err.Error() == "ERR scripts are not supported" {
-		return
-	}
 	if err == nil {
 		c.see(l, reply, least, true)
 		c.count("scripts", 1)

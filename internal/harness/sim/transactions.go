@@ -26,7 +26,6 @@ func (r *run) startTellers() {
 		return
 	}
 	teller := traffic.Teller[command.Past]{Ledgers: r.traffic.Ledgers(), Random: r.Random, Send: r.sendForTeller}
-	teller.Scripts = true
 	r.bookKeys = append(r.bookKeys, teller.Keys[:]...)
 	for range tellers {
 		r.work(func() {
@@ -70,7 +69,7 @@ func (r *run) callRecorded(machine *world.Machine, operation history.Operation, 
 		return response, outcomeOf(response)
 	}
 	whole := *request
-	whole.Command = parse(command.Strong, traffic.Atomic(traffic.StepOf(operation, true))...).Command
+	whole.Command = parse(command.Strong, traffic.Atomic(traffic.StepOf(operation))...).Command
 	response := machine.Call(&whole)
 	return response, traffic.OutcomeOfStep(outcomeOf(response))
 }

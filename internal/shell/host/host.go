@@ -244,7 +244,6 @@ func (h *host) live(ctx context.Context) error {
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
 		Sampler: h.sampler, Started: h.loop.origin, Slept: h.slept, Prefetch: h.prefetch, Reach: h.core.Reach, Load: h.core,
 		SeveralKeys: severalKeys(),
-		Scripts:     scripts(),
 		Braids:      braids(),
 		Reactors:    server.ReactorsFor(h.cores),
 		Now:         h.loop.date,

@@ -27,8 +27,6 @@ const (
 	SeveralKeysVariable = "TIDEMARK_SEVERAL_KEYS"
 	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets off if it is 0.
 	InSyncSetsVariable = "TIDEMARK_IN_SYNC_SETS"
-	// ScriptsVariable names the one that turns on server.Config.Scripts, if it is 1.
-	ScriptsVariable = "TIDEMARK_SCRIPTS"
 	// coresPerLane leaves the rest for clients' connections, checkpoints, compactions and the kernel.
 	coresPerLane = 2
 )
@@ -239,5 +237,3 @@ func (l *lane) startCall(call server.Call) {
 		l.core.Serve(call.Request, call.Done)
 	}
 }
-
-func scripts() bool { return os.Getenv(ScriptsVariable) == "1" }

@@ -15,8 +15,6 @@ import (
 // A log's entry always has the script's source. Digests mean something only to the node that a client speaks to, which
 // remembers the scripts that it has been sent lately. For any other it answers NOSCRIPT, and the client sends the source.
 
-var errScriptsOff = command.Errorf(command.Invalid, "scripts are not supported")
-
 // shelfBytes bounds each of a scriptShelf's two generations.
 const shelfBytes = 8 << 20
 
@@ -78,9 +76,6 @@ func (s *Server) withSource(syntax *command.Syntax, words [][]byte) (_ [][]byte,
 	if syntax == nil || !syntax.RunsScript() {
 		return words, nil
 	}
-	if !s.config.Scripts {
-		return nil, errScriptsOff
-	}
 	if !command.FitsArity(len(words), syntax.Arity) {
 		return nil, command.WrongArity(syntax.Name)
 	}
@@ -102,8 +97,6 @@ func (s *Server) withSource(syntax *command.Syntax, words [][]byte) (_ [][]byte,
 func (c *connection) script(arguments [][]byte) ([]byte, *command.Error) {
 	shelf := &c.server.scripts
 	switch subcommand := keyword(arguments[0]); {
-	case !c.server.config.Scripts:
-		return nil, errScriptsOff
 	case subcommand == "LOAD" && len(arguments) == 2:
 		if err := command.CheckScriptSize(arguments[1]); err != nil {
 			return nil, err

@@ -13,7 +13,7 @@ import (
 )
 
 // startScripting has a backend that answers each script with what it was sent.
-func startScripting(t *testing.T, on bool) *harness {
+func startScripting(t *testing.T) *harness {
 	describeScripts := backend(func(call Call) {
 		r := call.Request
 		reply := resp.AppendArray(nil, len(r.Steps()))
@@ -23,11 +23,11 @@ func startScripting(t *testing.T, on bool) *harness {
 		call.Done(command.Response{Reply: reply})
 	})
 	activate := func(layout *topology.Map) { layout.Gate.Active = version.Transactions }
-	return startWith(t, Config{Backend: describeScripts, Tokens: signer, Scripts: on}, activate)
+	return startWith(t, Config{Backend: describeScripts, Tokens: signer}, activate)
 }
 
 func TestANodeKnowsTheScriptsThatItHasBeenSent(t *testing.T) {
-	h := startScripting(t, true)
+	h := startScripting(t)
 	one, two := script.Digest([]byte("return(1)")), script.Digest([]byte("return(2)"))
 	h.dial().script(
 		"EVALSHA "+one+" 1 k", "(error) NOSCRIPT…", "EVAL return(1) 1 k", "STRONG k once= return(1)",
@@ -48,17 +48,9 @@ func TestANodeKnowsTheScriptsThatItHasBeenSent(t *testing.T) {
 
 func TestAScriptNeedsTheRightsToAllItsKeys(t *testing.T) {
 	const denied = "(error) NOPERM…"
-	guard(startScripting(t, true)).dialAs("shop").script(
+	guard(startScripting(t)).dialAs("shop").script(
 		"EVAL s 1 item:1", denied, "EVAL_RO s 1 item:1", "STRONG item:1…", "EVAL s 1 log:1", denied, "EVAL_RO s 1 log:1", denied,
 		"ATOMIC 4 EVAL s 1 item:1", denied, "MULTI", "OK", "EVAL s 1 log:1", denied, "DISCARD", "OK", "SCRIPT FLUSH", denied,
-	)
-}
-
-func TestScriptsAreRefusedWhileSwitchedOff(t *testing.T) {
-	const refused = "(error) ERR scripts are not supported"
-	startScripting(t, false).dial().script(
-		"EVAL s 0", refused, "STRONG - EVALSHA s 0", refused, "SCRIPT LOAD s", refused, "ATOMIC 3 EVAL s 0", refused,
-		"MULTI", "OK", "EVAL s 0", refused,
 	)
 }
 

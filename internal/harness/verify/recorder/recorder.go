@@ -69,7 +69,6 @@ func New(entry login.Login, addresses []string, clients int, seed uint64) (*Reco
 	r.seed = seed
 	if active >= version.Transactions {
 		r.ledgers = r.generator.Ledgers()
-		r.ledgers.Scripts = r.hasScripts()
 	}
 	return r, nil
 }

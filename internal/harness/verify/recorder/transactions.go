@@ -38,11 +38,6 @@ func (r *Recorder) startTellers(ctx context.Context, running *sync.WaitGroup) {
 	}
 }
 
-// hasScripts reports whether no node has them switched off. That is said before a script's level is refused.
-func (r *Recorder) hasScripts() bool {
-	return r.noNodeRejects([]string{"EVAL", "", "0"})
-}
-
 // openBank does so unless some node allows a transaction only one key. That is refused before its level is.
 func (r *Recorder) openBank() {
 	if len(r.accounts) == 0 && r.noNodeRejects(traffic.Atomic([]string{"EXISTS", "{a}1", "{a}2"})) {
@@ -116,7 +111,7 @@ func (r *Recorder) performSomehow(open connections, operation history.Operation,
 		return open.perform(address, operation, tokens)
 	}
 	outcome, token := outcomeOf(open.pipeline(address, operation.Timeout+patience,
-		[]string{"MULTI"}, traffic.StepOf(operation, r.ledgers.Scripts), append(prefixOf(operation, tokens), "EXEC")))
+		[]string{"MULTI"}, traffic.StepOf(operation), append(prefixOf(operation, tokens), "EXEC")))
 	return traffic.OutcomeOfStep(outcome), token
 }
 

@@ -73,7 +73,7 @@ func (t Teller[Token]) drawChanges() (debit, credit int64) {
 func (t Teller[Token]) transferBlindly(node Node, from, to string) {
 	debit, credit := t.drawChanges()
 	words := Atomic([]string{"INCRBY", from, fmt.Sprint(debit)}, []string{"INCRBY", to, fmt.Sprint(credit)}, []string{"MGET", from, to})
-	if t.Scripts && credit%2 == 0 {
+	if credit%2 == 0 {
 		words = Atomic([]string{"EVAL", transferScript, "2", from, to, fmt.Sprint(debit), fmt.Sprint(credit)}, []string{"MGET", from, to})
 	}
 	attempt := t.operation(node, command.Strong, words...)

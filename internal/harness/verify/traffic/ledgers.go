@@ -15,9 +15,7 @@ import (
 // Ledgers makes the requests that history.Ledgers records. Any number of tellers may use it at once.
 type Ledgers struct {
 	// Keys has a ledger that weaker writes leave alone, and then one that they disturb.
-	Keys [2]string
-	// Scripts means that the cluster runs them. It must be set before any teller starts.
-	Scripts bool
+	Keys    [2]string
 	prefix  string
 	nodes   []Node
 	timeout time.Duration
@@ -79,7 +77,7 @@ func (t Teller[Token]) addBlindly(key string, node Node) {
 		[]string{"HSET", key, history.AuthorField, transaction.Name},
 		[]string{"HINCRBY", key, history.CreditField, strconv.Itoa(amount)},
 		[]string{"HGETALL", key})
-	if t.Scripts && amount%2 == 1 {
+	if amount%2 == 1 {
 		words = addByScript(transaction, amount)
 	}
 	attempt := t.operation(node, command.Strong, words...)

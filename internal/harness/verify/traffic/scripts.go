@@ -29,9 +29,9 @@ func AsScript(words []string) []string {
 	return append([]string{"EVAL", forwardingScript, "1", words[1]}, words...)
 }
 
-// StepOf returns the step for an operation that SuitsTransaction. For half of those it is a script, if there are any.
-func StepOf(operation history.Operation, scripts bool) []string {
-	if scripts && crc32.ChecksumIEEE(fmt.Append(nil, operation.Words, operation.Once))%2 == 0 {
+// StepOf returns the step for an operation that SuitsTransaction. For half of those it is a script.
+func StepOf(operation history.Operation) []string {
+	if crc32.ChecksumIEEE(fmt.Append(nil, operation.Words, operation.Once))%2 == 0 {
 		return AsScript(operation.Words)
 	}
 	return operation.Words
