@@ -102,3 +102,32 @@ func checkpointOf(m *Machine) (parts []string) {
 	}
 	return append(parts, string(header.Bytes))
 }
+
+// A splice marks its key as folded, and would so hide what a span has for it.
+func TestAKeyIsSplicedBeneathASpanOnlyOnceItHasBeenFolded(t *testing.T) {
+	spanned, later, listener := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
+	counter := &decoding{revealer: listener.into}
+	listener.into = counter
+	later.do(t, "INCR", "views")
+	spanned.Apply(Cover(later.clock, hlc.Vector{}))
+	listener.revealFrom(spanned)
+	listener.revealFrom(later)
+	after := listener.Position(us).Revealed
+
+	spanned.do(t, "INCRBY", "views", "100")
+	target := spanned.clock
+	later.Apply(Cover(target, hlc.Vector{}))
+	listener.Apply(Receive(later.batchFor(listener)))
+	applyAll([]*Machine{listener}, spanned.spansOf(after, target, 1<<20)...)
+	listener.Apply(Cover(0, hlc.Vector{target, target}))
+	for range 2 {
+		later.do(t, "INCR", "views")
+		listener.revealFrom(later)
+	}
+	if !listener.Folding() || counter.spliced != 1 {
+		t.Errorf("%d of two writes were spliced, and folding is %v", counter.spliced, listener.Folding())
+	}
+	if reply := listener.do(t, "INCR", "views").Reply; string(reply) != ":104\r\n" {
+		t.Errorf("the count is %q", reply)
+	}
+}
