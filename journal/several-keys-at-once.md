@@ -62,6 +62,9 @@ Only the last was built. The others were reasoned through.
 The check holds `MGET`s at each level, reads on one token and backups to whole transfers and to all that those followed, and strong requests to one order. It runs in a quarter of the
 simulator's seeds, in all of them with `--bank`, and in `tidemark verify`. The standing check has a bank of its own.
 
+A separate test on real processes found no half of a transfer in 2.6 million requests and about 550 faults, with 7 exports and 15 restored backups.
+With ties taken out, the standing check finds 206 in one run.
+
 ## What it costs
 
 [Performance](../docs/performance.md#transactions) has the figures. 5,000 transfers a second to one account take one round trip and some 25 to 40 ms more. In the simulator,
@@ -72,6 +75,10 @@ That is too few, on a noisy machine, to say what the change gains there.
 
 The aim of 5,000 checkouts a second within 250 ms **was missed**: 2,500 met it. The shard's lane is full, and its profile is flat. The script takes 30% of a node's time, the
 rest of the strong log's work 18%, and bundles about 10%.
+
+A marketplace that uses none of this ran on the commit before and the commit after, in the order A B B A A B B A, for 4 s each at 100,000 requests a second on that Xeon.
+Requests per CPU-second were 10,902, 11,674, 11,379 and 11,331 before, and 10,758, 10,924, 11,297 and 11,095 after. The means differ by 2.7%, and the ranges overlap.
+So the aim of under 2% **is not shown to be met.**
 
 Not measured, and likely to matter: a bundle reads the region's copies of tied keys in the core, and waits for the disk if another region's transaction named one that is not cached here.
 

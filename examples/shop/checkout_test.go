@@ -10,7 +10,6 @@ import (
 	"github.com/quayside/tidemark/client"
 	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/harness/dev/devtest"
-	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 // A scenario is a checkout of two cups and a teapot.
@@ -21,7 +20,6 @@ type scenario struct {
 }
 
 func TestCheckout(t *testing.T) {
-	t.Setenv(host.SeveralKeysVariable, "1")
 	nodes, err := devtest.Start(t, dev.Options{NodesPerRegion: 1}).Nodes()
 	check(t, err)
 	var regions []*client.Client

@@ -17,7 +17,6 @@ import (
 
 	"github.com/quayside/tidemark/client"
 	"github.com/quayside/tidemark/internal/security/certificate"
-	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 // asDriver is in the environment of this program when it is the Go client's driver.
@@ -25,7 +24,6 @@ const asDriver = "TIDEMARK_TEST_DRIVER"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asDriver) == "" {
-		os.Setenv(host.SeveralKeysVariable, "1")
 		m.Run()
 		return
 	}

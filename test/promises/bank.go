@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -32,9 +31,6 @@ func (c *caller) auditBank(stop chan bool) {
 	for account := range bankAccounts {
 		b.keys = append(b.keys, fmt.Sprint("{", c.prefix, "}", account))
 	}
-	if !c.allowsSeveralKeys(stop, b.keys) {
-		return
-	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	for _, reg := range regions {
@@ -55,17 +51,6 @@ func (c *caller) auditBank(stop chan bool) {
 			}
 		})
 	}
-}
-
-// allowsSeveralKeys asks at a level that no transaction may have. A node that allows only one key says that first.
-func (c *caller) allowsSeveralKeys(stop chan bool, keys []string) bool {
-	for c.pause(50*time.Millisecond, stop) {
-		err := c.clients[one(c.rng, c.in(c.region))].Do(c.ctx, eventual, "-", "GETWATCH", keys[0], keys[1]).Err()
-		if _, isServer := err.(redis.Error); isServer && slices.Contains([]string{"LEVEL", "ERR"}, before(err.Error(), " ")) {
-			return before(err.Error(), " ") == "LEVEL"
-		}
-	}
-	return false
 }
 
 func (c *caller) noteTransfer(b *bank, accounts, left []int) {

@@ -23,8 +23,6 @@ const (
 	LanesVariable = "TIDEMARK_LANES"
 	// CoresVariable names the one by which a local cluster gives each node its share of the machine.
 	CoresVariable = "TIDEMARK_CORES"
-	// SeveralKeysVariable names the one that turns on server.Config.SeveralKeys, if it is 1.
-	SeveralKeysVariable = "TIDEMARK_SEVERAL_KEYS"
 	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets off if it is 0.
 	InSyncSetsVariable = "TIDEMARK_IN_SYNC_SETS"
 	// coresPerLane leaves the rest for clients' connections, checkpoints, compactions and the kernel.
@@ -33,9 +31,6 @@ const (
 
 // braids is the switch for node.Limits.Braids.
 func braids() bool { return os.Getenv("TIDEMARK_BRAIDS") != "" }
-
-// severalKeys is the switch for server.Config.SeveralKeys.
-func severalKeys() bool { return os.Getenv(SeveralKeysVariable) == "1" }
 
 // inSyncSets gives node.Limits.InSyncSets.
 func inSyncSets() bool { return os.Getenv(InSyncSetsVariable) != "0" }

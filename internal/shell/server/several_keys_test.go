@@ -43,7 +43,7 @@ func joiner(call Call) {
 
 func startJoining(t *testing.T) *peer {
 	activate := func(layout *topology.Map) { layout.Gate.Active = version.Transactions }
-	return startWith(t, Config{Backend: backend(joiner), Tokens: signer, SeveralKeys: true}, activate).dial()
+	return startWith(t, Config{Backend: backend(joiner), Tokens: signer}, activate).dial()
 }
 
 func TestATransactionBringsTheWatchOfEveryKey(t *testing.T) {

@@ -87,7 +87,6 @@ func TestARefusedTransactionReachesNoBackend(t *testing.T) {
 		{"INFO", "(error) ERR 'info' cannot…", "EXEC", aborted},
 		{"DEL k other", "(error) CROSSSLOT…", "EXEC", aborted},
 		{"INCR other", "QUEUED", "EXEC", "(error) CROSSSLOT…"},
-		{"INCR {k}2", "QUEUED", "EXEC", "(error) ERR a transaction and its WATCH may name only one key…"},
 		{"CAUSAL - EXEC", "(error) LEVEL…"},
 		{"STRONG !! EXEC", "(error) BADTOKEN…"},
 		{"STRONG - TIMEOUT 0 EXEC", "(error) ERR TIMEOUT must…"},
@@ -100,7 +99,7 @@ func TestARefusedTransactionReachesNoBackend(t *testing.T) {
 		client.script(steps...)
 		client.script("EXEC", "(error) ERR EXEC without MULTI")
 	}
-	for _, watch := range []string{"WATCH k other", "WATCH k {k}2", "CAUSAL - WATCH k", "STRONG - TIMEOUT x WATCH k", "WATCH", "WATCH ERR",
+	for _, watch := range []string{"WATCH k other", "WATCH k {k}2 other", "CAUSAL - WATCH k", "STRONG - TIMEOUT x WATCH k", "WATCH", "WATCH ERR",
 		"WATCH" + strings.Repeat(" k", 2*command.MaxWords)} {
 		key := "k"
 		if watch == "WATCH ERR" {

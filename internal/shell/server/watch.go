@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/slot"
 )
 
 // WATCH is a GETWATCH of each key, whose replies the connection keeps for its EXEC.
@@ -76,9 +77,6 @@ func (c *connection) parseWatch(call *call, words [][]byte) (err *command.Error)
 			all, fresh = append(all, key), append(fresh, key)
 		}
 	}
-	if len(all) > 1 && !c.server.config.SeveralKeys {
-		return errSecondKey
-	}
 	for _, key := range fresh {
 		call.watches = append(call.watches, &watch{key: bytes.Clone(key)})
 	}
@@ -98,7 +96,7 @@ func (c *connection) watchesBeside(keys [][]byte) []*watch {
 	watching := c.isWatching()
 	return slices.DeleteFunc(slices.Clone(c.transaction.watches), func(w *watch) bool {
 		again := slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, w.key) })
-		counts := watching || w.failedForNow() && c.server.mayJoin(w.key, keys[0])
+		counts := watching || w.failedForNow() && slot.Of(w.key) == slot.Of(keys[0])
 		return w.failure != nil && (again || !counts)
 	})
 }
@@ -171,7 +169,7 @@ func (c *connection) watchesFor(key []byte) (watches []command.Watch, _ *command
 		switch {
 		case w.failure == nil:
 			watches = append(watches, command.Watch{Key: w.key, State: w.state})
-		case !watching && !c.server.mayJoin(w.key, key): // it could never have guarded this transaction, so it was an earlier caller's
+		case !watching && slot.Of(w.key) != slot.Of(key): // it could never have guarded this transaction, so it was an earlier caller's
 		case w.failedForNow():
 			watches = append(watches, command.Watch{Key: w.key})
 		default:

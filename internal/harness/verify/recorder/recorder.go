@@ -36,8 +36,7 @@ type Recorder struct {
 	regions   map[string]string // by node
 	seed      uint64
 	// ledgers is nil unless the cluster has transactions.
-	ledgers *traffic.Ledgers
-	// accounts is empty unless those may name several keys.
+	ledgers  *traffic.Ledgers
 	accounts []string
 
 	// gate is read-locked by a client from a request until its last retry.
@@ -69,6 +68,7 @@ func New(entry login.Login, addresses []string, clients int, seed uint64) (*Reco
 	r.seed = seed
 	if active >= version.Transactions {
 		r.ledgers = r.generator.Ledgers()
+		r.accounts = r.ledgers.OpenBank()
 	}
 	return r, nil
 }

@@ -19,7 +19,6 @@ func (r *Recorder) startTellers(ctx context.Context, running *sync.WaitGroup) {
 	if r.ledgers == nil {
 		return
 	}
-	r.openBank()
 	for number := range tellers {
 		running.Go(func() {
 			open := r.newConnections()
@@ -28,34 +27,12 @@ func (r *Recorder) startTellers(ctx context.Context, running *sync.WaitGroup) {
 			for ctx.Err() == nil {
 				r.gate.RLock()
 				teller.Round()
-				if len(r.accounts) > 0 {
-					teller.BankRound()
-				}
+				teller.BankRound()
 				r.gate.RUnlock()
 				time.Sleep(backoff)
 			}
 		})
 	}
-}
-
-// openBank does so unless some node allows a transaction only one key. That is refused before its level is.
-func (r *Recorder) openBank() {
-	if len(r.accounts) == 0 && r.noNodeRejects(traffic.Atomic([]string{"EXISTS", "{a}1", "{a}2"})) {
-		r.accounts = r.ledgers.OpenBank()
-	}
-}
-
-// noNodeRejects sends every node a strong command at a weaker level, so that none runs it.
-func (r *Recorder) noNodeRejects(words []string) bool {
-	open := r.newConnections()
-	defer open.close()
-	probe := history.Operation{Level: command.Eventual, Words: words, Timeout: askingTimeout}
-	for _, node := range r.nodes {
-		if outcome, _ := open.perform(r.addresses[node.Name], probe, nil); outcome.Class() == string(command.Invalid) {
-			return false
-		}
-	}
-	return true
 }
 
 func (r *Recorder) teller(open connections, number int) traffic.Teller[string] {
@@ -99,9 +76,7 @@ func (r *Recorder) closeLedgers(deadline time.Duration) {
 	for _, key := range r.ledgers.Keys {
 		insist(func(read history.Operation) history.Outcome { return teller.Read(read, "") }, "HGETALL", key)
 	}
-	if len(r.accounts) > 0 {
-		insist(teller.ReadAccounts, append([]string{"MGET"}, r.accounts...)...)
-	}
+	insist(teller.ReadAccounts, append([]string{"MGET"}, r.accounts...)...)
 }
 
 // performSomehow sends some of the generator's operations between MULTI and EXEC.
