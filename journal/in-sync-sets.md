@@ -78,3 +78,12 @@ The standing check's `two-at-once` then passed nine rounds of nine. [Performance
 
 The independent test also measured the price of the longer allowance. A follower that stalls for 50 ms in every 500 is never excused, and its shard's write p99 is 48 ms against 6.
 With 150 ms in every 1,200 it is taken back each second, and the p99 is 79 to 180 ms against 5. A back-off that grows only for a member that is later than its neighbours might give both, and was not tried.
+
+## Why it is off
+
+Two late tests spoke against it, and neither is mended.
+
+- A region lost power in two steps: two machines, and the rest 2.4 s later. All returned on their own disks, and logs waited for "the earlier disks" of the first two until `trust-disks`.
+  With no sets the region recovered by itself.
+- On 36 busy machines, two lost power at once. Their ten shards with one neighbour went on alone. Their ten with the other did not, probably because it had been excused, as members there were
+  hundreds of times in 100 s. Those ten then waited for earlier disks in the same way. The run ended before all its writes could be read back, so it does not show that nothing was lost.

@@ -71,7 +71,7 @@ func TestASecondDeathStopsOnlyWeakerWritesToItsShards(t *testing.T) {
 
 func TestTwoDeathsAtOnceStopOnlyWeakerWritesToTheirShards(t *testing.T) {
 	t.Parallel()
-	cluster := startDev(t, t.TempDir(), ringNodes)
+	cluster := startDevWith(t, []string{host.InSyncSetsVariable + "=1"}, t.TempDir(), ringNodes)
 	last, key := cluster.node("us-3").Addr, keyInShard(sharedShard, "k")
 	await(t, last, "CAUSAL - SET "+key+" kept", "OK")
 	awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {

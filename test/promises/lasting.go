@@ -11,7 +11,7 @@ func init() {
 	watch(map[string]scenario{
 		"stopped-shard":            {play: (*run).stoppedShard, nodes: 5, env: noInSyncSets},
 		"release":                  {play: (*run).releases, nodes: 5, env: noInSyncSets},
-		"two-at-once":              {play: (*run).twoAtOnce, nodes: 5},
+		"two-at-once":              {play: (*run).twoAtOnce, nodes: 5, env: []string{"TIDEMARK_IN_SYNC_SETS=1"}},
 		"lone-voter":               {play: (*run).loneVoter, nodes: 5},
 		"dead-and-lagging":         {play: (*run).deadAndLagging, dur: 100 * second},
 		"hung-disk":                {play: (*run).hungDisks, dur: 80 * second},
@@ -110,7 +110,7 @@ func (r *run) twoAtOnce() {
 			r.all(verb, down...)
 			r.sleep(grace)
 			begun := r.now()
-			r.owe(5*second, strong, "visitors", "P180")
+			r.owe(5*second, strong, "visitors", "P40")
 			r.owed(begun, append(both(others(reg)[0], others(reg)[1]), "P10")...)
 			r.owed(begun, append(sound, causal, "P40")...)
 		})

@@ -114,6 +114,7 @@ type Limits struct {
 	Braids bool
 	// InSyncSets lets a shard's last machine in a region go on when the other two die together, so that the region's other shards keep
 	// their checkouts. It acts only in regions of five machines or more, where a follower that stalls then delays writes.
+	// It is off because a power cut can then leave a region waiting for an operator. Turn it on once that is mended.
 	// Nodes may differ in it. See journal/in-sync-sets.md.
 	InSyncSets bool
 	// ArchiveBytes bounds the archived logs that catch up a member which was long away, for all the node's logs together.
@@ -128,7 +129,6 @@ type Limits struct {
 // DefaultLimits suits a machine with 2 GiB to spare.
 func DefaultLimits() Limits {
 	return Limits{
-		InSyncSets:         true,
 		CacheBytes:         1120 << 20,
 		LogBytes:           128 << 20,
 		BacklogBytes:       4 << 30,

@@ -88,7 +88,7 @@ func drawShape(random *rand.Rand, options Options) Shape {
 		s.FaultTime += 3 * time.Second
 		s.Version = version.Oldest
 	}
-	s.InSyncSets = true
+	s.InSyncSets = s.Limits.InSyncSets || options.InSyncSets
 	if options.InSyncSets {
 		s.NodesPerRegion, s.FaultTime = pick(random, 5, 5, 5, 6), s.FaultTime+3*time.Second
 	}

@@ -23,7 +23,7 @@ const (
 	LanesVariable = "TIDEMARK_LANES"
 	// CoresVariable names the one by which a local cluster gives each node its share of the machine.
 	CoresVariable = "TIDEMARK_CORES"
-	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets off if it is 0.
+	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets on if it is 1.
 	InSyncSetsVariable = "TIDEMARK_IN_SYNC_SETS"
 	// coresPerLane leaves the rest for clients' connections, checkpoints, compactions and the kernel.
 	coresPerLane = 2
@@ -33,7 +33,7 @@ const (
 func braids() bool { return os.Getenv("TIDEMARK_BRAIDS") != "" }
 
 // inSyncSets gives node.Limits.InSyncSets.
-func inSyncSets() bool { return os.Getenv(InSyncSetsVariable) != "0" }
+func inSyncSets() bool { return os.Getenv(InSyncSetsVariable) == "1" }
 
 // lane runs one of the core's lanes, with a loop of its own.
 type lane struct {
