@@ -19,8 +19,8 @@ archives:
     files:
       - {src: README.md, info: &text {<<: *fixed, mode: 0644}}
       - {src: CHANGELOG.md, info: *text}
-      - {src: "docs/*", info: *text}
-      - {src: "deploy/**/*", info: *text}
+      - {src: docs, info: *text}
+      - {src: deploy, info: *text}
 
 nfpms:
   - formats: [deb]
