@@ -1,4 +1,5 @@
-# scripts/release runs this, after it has built the clients' packages.
+# scripts/release runs this, after it has built the clients' packages. It gives the commit's time,
+# since GoReleaser finds none in a clone that has no remote.
 version: 2
 project_name: tidemark
 dist: bin/release
@@ -11,11 +12,11 @@ builds:
     flags: [-trimpath]
     # The default puts the time of the build in the program. Go records the tag and the commit by itself.
     ldflags: [-buildid=]
-    mod_timestamp: "{{ .CommitTimestamp }}"
+    mod_timestamp: "{{ .Env.SOURCE_DATE_EPOCH }}"
 
 archives:
   - wrap_in_directory: true
-    builds_info: &fixed {owner: root, group: root, mtime: "{{ .CommitDate }}"}
+    builds_info: &fixed {owner: root, group: root, mtime: "{{ .Env.COMMIT_DATE }}"}
     files:
       - {src: README.md, info: &text {<<: *fixed, mode: 0644}}
       - {src: CHANGELOG.md, info: *text}
@@ -28,7 +29,7 @@ nfpms:
     description: A key-value store for three regions, where each request picks its consistency level
     section: database
     dependencies: [passwd]
-    mtime: "{{ .CommitDate }}"
+    mtime: "{{ .Env.COMMIT_DATE }}"
     contents:
       - {src: deploy/tidemark.service, dst: /usr/lib/systemd/system/tidemark.service, file_info: {mode: 0644}}
     scripts:
@@ -40,7 +41,7 @@ checksum:
     - glob: bin/clients/*
 
 snapshot:
-  version_template: "1.0.0-dev.{{ .CommitTimestamp }}.{{ .ShortCommit }}"
+  version_template: "1.0.0-dev.{{ .Env.SOURCE_DATE_EPOCH }}"
 
 changelog:
   disable: true
