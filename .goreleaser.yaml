@@ -9,7 +9,7 @@ builds:
     # With no C library, one program runs on every distribution and in an empty image.
     env: [CGO_ENABLED=0]
     targets: [linux_amd64, linux_arm64, darwin_arm64]
-    flags: [-trimpath]
+    flags: [-trimpath, -buildvcs=true]
     # The default puts the time of the build in the program. Go records the tag and the commit by itself.
     ldflags: [-buildid=]
     mod_timestamp: "{{ .Env.SOURCE_DATE_EPOCH }}"
