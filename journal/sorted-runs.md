@@ -84,6 +84,16 @@ reads a second, on under one core.
 | Pebble | 1,737,000 | 12,600 | 1,140 | 133 | 96 | 77 |
 | runs | 476,000 | 4,070 | 576 | 2.6 | 48 | 86 |
 
+**42 GB on one node** (`scripts/benchmarks full-disk`, one run on the EPYC). Three nodes on one disk could each have held only 18 GB, so the other two were in memory-backed files.
+We aimed at 50 GB, and had put an item at 5,100 bytes where it takes 4,350. Loading took 436 s. The node then restarted on three cores, with 2.3 GiB for keys.
+
+| a minute at | causal read p50/p99, ms | write | cores | overdue runs | MiB/s read; written | failed or wrong |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11,000 a second, just after the restart | 1.8/11.4 | 3.2/18.0 | 1.91 | 3 to 17 | 87; 56 | 0 |
+| then 22,000 | 1.9/8.3 | 3.5/13.8 | 1.95 | 6 to 3 | 84; 56 | 0 |
+
+Neither held the limit of 10 ms. The first minute cost as much as the second, probably for warming the cache and for the merges that the load had left. Ten minutes were not tried.
+
 ## What the tests found
 
 Of 14 faults that were put in on purpose, the tests caught 13. The survivor, a conversion that ignores a span deleted during its step, now has a script.
@@ -94,7 +104,7 @@ kept the files of all tables, so that merges would have doubled the store. Views
 
 - Backups still read rows. A file has no table prefix and carries its own summary, so it could be copied as it is.
 - A damaged table costs a restart of the process, since a read has no way to fail.
-- Indexes and filters are on Go's heap, and no store of over a few gigabytes has been run.
+- Indexes and filters are on Go's heap, and no store of over 42 GB has been run.
 
 ## What a tester found
 
