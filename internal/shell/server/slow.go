@@ -43,7 +43,7 @@ func (o *output) noteSlow(c *call, inBackend *timeline.Timeline, now time.Durati
 		finished.Keys = len(request.Arguments)
 	default:
 		finished.Key = request.Key
-		finished.Keys = 1
+		finished.Keys = 1 + len(request.OtherKeys())
 	}
 	o.sampler.NoteSlow(&finished, now)
 }
