@@ -81,9 +81,15 @@ With 150 ms in every 1,200 it is taken back each second, and the p99 is 79 to 18
 
 ## Why it is off
 
-Two late tests spoke against it, and neither is mended.
+Two late tests spoke against it.
 
 - A region lost power in two steps: two machines, and the rest 2.4 s later. All returned on their own disks, and logs waited for "the earlier disks" of the first two until `trust-disks`.
   With no sets the region recovered by itself.
 - On 36 busy machines, two lost power at once. Their ten shards with one neighbour went on alone. Their ten with the other did not, probably because it had been excused, as members there were
   hundreds of times in 100 s. Those ten then waited for earlier disks in the same way. The run ended before all its writes could be read back, so it does not show that nothing was lost.
+
+Both waits came from the check for snapshots, and each is now a script that failed first. In the first, the two lacked what the lone voter had published, and had yet to hear the register.
+So nothing is exposed while the register is closed and another member of the set could have gone alone. The second was [A82](bugs/A82-rejoining-a-lone-voter.md), which is mended only for logs with a set.
+The first history then passed four rounds of four on real processes. The second was repeated only in the simulator, and neither mend has had an independent test.
+
+What stays is that a busy fleet excuses too often. An arbiter could record the index from which a member is missing, so that one which has since caught up may still claim. That was not built.

@@ -313,6 +313,47 @@ func TestAFoundingThatIsCutShortHoldsUpNoMemberThatReturns(t *testing.T) {
 	})
 }
 
+// The first two lack what the third published alone, as disks that had gone back would.
+func TestARegionThatLosesPowerInTwoStepsRecoversByItself(t *testing.T) {
+	stageWith(t, 3, withInSyncSets(5, 5), func(s scene) {
+		s.Sleep(4 * time.Second)
+		machines, stop := s.in(us), s.shopInUS()
+		s.Sleep(500 * time.Millisecond)
+		machines[2].Crash()
+		machines[3].Crash()
+		s.Sleep(2400 * time.Millisecond)
+		for _, machine := range machines {
+			machine.Crash()
+		}
+		stop()
+		restart(machines[:4]...)
+		s.Sleep(3500 * time.Millisecond)
+		restart(machines[4])
+		s.expect(s.Until(10*time.Second, s.allHealthy), "it waits for the earlier disks of %v", s.awaitedDisks())
+	})
+}
+
+// One of their shards goes on alone. The other's third machine has been excused, so that one waits for the two.
+func TestTwoMachinesThatRebootBesideALoneVoterAreNotTakenForSnapshots(t *testing.T) {
+	stageWith(t, 3, withInSyncSets(5, 5), func(s scene) {
+		s.Sleep(4 * time.Second)
+		machines, stop := s.in(us), s.shopInUS()
+		s.Sleep(500 * time.Millisecond)
+		heal := s.Network.Sever(machines[2:4], machines[4:])
+		s.Sleep(300 * time.Millisecond)
+		machines[2].Crash()
+		machines[3].Crash()
+		s.Sleep(2400 * time.Millisecond)
+		s.expect(s.counter(us, "foundings by a lone voter") == 1, "not just one shard goes on alone")
+		stop()
+		machines[2].CopyLag, machines[3].CopyLag = 3*time.Second, 3*time.Second // to set a large store aside
+		restart(machines[2:4]...)
+		s.Sleep(2 * time.Second)
+		heal()
+		s.expect(s.Until(15*time.Second, s.allHealthy), "it waits for the earlier disks of %v", s.awaitedDisks())
+	})
+}
+
 func TestAWordForTheArbitersDisksLetsTwoMembersGoOnInACut(t *testing.T) {
 	stageInSync(t, 1, func(i inSync) {
 		defer i.loseRegionAndItsLinks(i.first)()

@@ -7,6 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 )
@@ -225,5 +226,26 @@ func TestALoneVoterThatTheStrongLogHasForgottenIsJoinedAtTheHeal(t *testing.T) {
 		l.loseTheRegister()()
 		l.comesToGet(func() *visitor { return l.visitAt(l.second) }, "GET "+l.key, "paired")
 		l.expectWrites()
+	})
+}
+
+// The register names the two as soon as one asks to join the lone voter. Their other shard has lost its third machine's proof too.
+func TestMachinesThatRejoinALoneVoterAreNotTakenForSnapshotsByTheirOtherShards(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A82", "it waits for the earlier disks of")
+	stageWith(t, 1, sized(5, 5), func(s scene) {
+		s.Sleep(4 * time.Second)
+		machines := s.in(us)
+		machines[2].Crash()
+		s.Sleep(18 * time.Second)
+		machines[3].Crash()
+		s.Sleep(2400 * time.Millisecond)
+		machines[4].Crash()
+		machines[2].CopyLag, machines[3].CopyLag = 3*time.Second, 3*time.Second // to set a large store aside
+		restart(machines[2:4]...)
+		s.Sleep(2 * time.Second)
+		restart(machines[4])
+		s.expect(s.Until(15*time.Second, s.allHealthy), "it waits for the earlier disks of %v", s.awaitedDisks())
+		s.strikeEarlierDisks(s.awaitedDisks()...)
 	})
 }

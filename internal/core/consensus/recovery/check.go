@@ -66,7 +66,9 @@ func (p Poll) withExposedSnapshots() Poll {
 	// What followed the best of these logs took a quorum of its voters. Only a founding could go on without one, and they have missed none.
 	voters := best(lacking).Logged.settled()
 	couldHaveHadIt := func(id uint64) bool { return !includes(lacking, MachineOf(id)) }
-	if voters.Quorum(couldHaveHadIt) {
+	// The last member of an in-sync set needs no quorum, and until the register is heard they cannot tell that they have missed its founding.
+	mayHaveGoneAlone := p.RegisterClosed && slices.ContainsFunc(best(lacking).History.InSync.Members, couldHaveHadIt)
+	if voters.Quorum(couldHaveHadIt) || mayHaveGoneAlone {
 		return p
 	}
 	return p.withBehind(func(m *Member) bool {
@@ -137,8 +139,17 @@ func (p Poll) Exposes(machine topology.NodeID) bool {
 	if len(present) == 0 {
 		return false
 	}
-	lost := p.lostDisks(Decision{Proposer: best(present).Machine, Participants: present})
+	lost := slices.DeleteFunc(p.lostDisks(Decision{Proposer: best(present).Machine, Participants: present}), p.isRejoiningLoneVoter)
 	return len(lost) > p.Slots/2 && slices.ContainsFunc(lost, func(m *Member) bool { return m.Machine == machine && !m.isEmpty() })
+}
+
+// isRejoiningLoneVoter reports whether a member was left out by the last of its in-sync set, which is here with proof and is still
+// in every quorum. The register names such a member as soon as it asks to join, before its disk has the founding.
+func (p Poll) isRejoiningLoneVoter(m *Member) bool {
+	return slices.ContainsFunc(p.Members, func(last *Member) bool {
+		wasInSync := VoterOn(m.History.InSync.Members, last.Machine) != 0
+		return wasInSync && last.Present && last.History.succeeds(m.History) && p.mayGoAlone(last) && p.inEveryQuorum(last, p.Members)
+	})
 }
 
 // MayYetExpose reports whether a machine lacks a write that has left its region, and the other members have yet to show that it only lagged.
