@@ -28,6 +28,9 @@ const entryWeight = 2
 // A log stays long for as long as a member is dead.
 const weighingLifetime = 5 * time.Minute
 
+// idleAfter is how long a log's next checkpoint must be overdue for the log to count as idle.
+const idleAfter = 5 * time.Second
+
 // weighing is a scan of the state that is under way, or has ended.
 type weighing struct {
 	generation uint64
@@ -140,7 +143,10 @@ func (g *Group) tickArchive() {
 	if a == nil {
 		return
 	}
-	if g.Peers.Room(g.self) != peers.Ample || !g.log.Holds(a.end()) {
+	// Only a checkpoint reviews an archive, and an idle log makes none. So one that adds nothing to the log would stay for ever.
+	idle := g.Clock.Since(g.checkpoints.begunAt) > 2*g.CheckpointInterval+idleAfter
+	needless := idle && g.log.Holds(a.base)
+	if needless || g.Peers.Room(g.self) != peers.Ample || !g.log.Holds(a.end()) {
 		g.dropArchive()
 		return
 	}
