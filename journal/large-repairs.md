@@ -128,3 +128,9 @@ It now describes the leftover from the member that it has just closed, and opens
 500 MiB had a second with a p99 of 166 to 295 ms. One run afterwards had none over 30.
 
 A move also ran at its floor on a disk that was late anyway. That is right for one that nothing waits for, but the rebuilding of a dead machine's replicas is a move too. It now has a refill's pace.
+
+## An archive that stayed
+
+Seed 1002 with `--moves --bank` ended with one archived row on a disk, 45 s after every key had been deleted. An archive is reviewed only at a checkpoint, and an idle log makes none.
+The last entry had been large, and no later one told the members that all had it. An idle log now drops an archive that adds nothing to it.
+One that does hold more still stays until the next entry, even if the laggard has caught up meanwhile. That is bounded by the node's share for archives, and a round of erasure removes it.

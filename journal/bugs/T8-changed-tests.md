@@ -39,3 +39,6 @@ No easing hides a loss or a wrong answer. One test now passes only with a settin
 | `agreed/reservations_test.go`, `evaluate/forecast_test.go`, `peers/peers_test.go`, `transfer/window_test.go`, `server/several_test.go`, `pebblestore/ceiling_test.go`, `clients/go_methods_test.go`, `cluster/dev_test.go`, `promises/cluster.go`, `bench/shop/books.go` | They only follow new names and signatures. |
 | `regional/data_receipts_test.go`, `effort_test.go`, `repair_writeoff_test.go`, `spans_test.go`, `version_test.go` | The same. |
 | `large/backup.go`, `rig.go`, `serve.go` | They gain options and figures, and judge nothing differently. |
+
+Since that reading, the script in `sim/heldback_test.go` has its A1a mark again, with the default settings, and the run with in-sync sets is a test of its own.
+`test/cluster/security_test.go` has gained one assertion. Neither change has had a second reader.

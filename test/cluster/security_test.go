@@ -314,6 +314,7 @@ func expectPagesToNeedRights(t *testing.T, cluster *dev.Cluster, entry login.Log
 		passwordFile := filepath.Join(t.TempDir(), "password")
 		must(t, os.WriteFile(passwordFile, []byte(watchers), 0o600))
 		succeeds(t, "status", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"), "--user", "watcher", "--password-file", passwordFile)
+		fails(t, "NOPERM", "erase", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"), "--user", "watcher", "--password-file", passwordFile)
 	})
 	scraper := login.With(t.Context(), login.Login{TLS: entry.TLS, User: "scraper", Password: passwords["scraper"]})
 	_, err := admin.Call(scraper, nodes[0].Addr, "TIDEMARK", "TOP")

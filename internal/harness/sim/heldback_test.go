@@ -66,21 +66,29 @@ func TestARecoveryElsewherePassesNoShardThatHasStoppedInAThirdRegion(t *testing.
 }
 
 func TestAStoppedShardHoldsUpNoCheckoutOrTokenOfItsOwnRegion(t *testing.T) {
-	stageWith(t, 2, withInSyncSets(6, 12), func(s scene) {
-		s.Sleep(4 * time.Second)
-		dead, healthy := s.stopShard(5)
-		s.Sleep(3 * time.Second)
-		running := slices.DeleteFunc(s.in(us), func(m *world.Machine) bool { return !m.Up() })
-		s.Together(10, func(index int) {
-			shopper, cart := s.visitAt(pick(s.Random, running...)), s.keyIn(pick(s.Random, healthy...), fmt.Sprint("cart", index))
-			shopper.gets(causal, "HSET "+cart+" hat 1", "1")
-			shopper.gets(strong, "SET "+s.keyIn(healthy[index%3], "hold")+" mine", "OK")
-			for _, other := range us.Others() {
-				shopper.handTo(other).gets(causal, "HGET "+cart+" hat", "1")
-			}
-		})
-		s.switchOnLater(dead...)
+	t.Parallel()
+	known.Bug(t, "A1a", "hold mine gave")
+	stageWith(t, 2, sized(6, 12), checkOutBesideTwoDeaths)
+}
+
+func TestWithInSyncSetsTwoDeathsHoldUpNoCheckoutOrToken(t *testing.T) {
+	stageWith(t, 2, withInSyncSets(6, 12), checkOutBesideTwoDeaths)
+}
+
+func checkOutBesideTwoDeaths(s scene) {
+	s.Sleep(4 * time.Second)
+	dead, healthy := s.stopShard(5)
+	s.Sleep(3 * time.Second)
+	running := slices.DeleteFunc(s.in(us), func(m *world.Machine) bool { return !m.Up() })
+	s.Together(10, func(index int) {
+		shopper, cart := s.visitAt(pick(s.Random, running...)), s.keyIn(pick(s.Random, healthy...), fmt.Sprint("cart", index))
+		shopper.gets(causal, "HSET "+cart+" hat 1", "1")
+		shopper.gets(strong, "SET "+s.keyIn(healthy[index%3], "hold")+" mine", "OK")
+		for _, other := range us.Others() {
+			shopper.handTo(other).gets(causal, "HGET "+cart+" hat", "1")
+		}
 	})
+	s.switchOnLater(dead...)
 }
 
 func TestHealthyShardsOweEverythingBesideOneThatHasStopped(t *testing.T) {

@@ -60,8 +60,11 @@ type Answer struct {
 }
 
 // turnedAway reports whether the member is running, but would not let the operator in.
-func (a *Answer) turnedAway() bool {
-	class, _, _ := strings.Cut(a.Error, " ")
+func (a *Answer) turnedAway() bool { return turnsAway(a.Error) }
+
+// turnsAway reports whether an error's text refuses the operator's login or rights, which no repeat can mend.
+func turnsAway(text string) bool {
+	class, _, _ := strings.Cut(text, " ")
 	return slices.Contains([]command.Class{command.NoAuth, command.WrongPassword, command.NoPermission}, command.Class(class))
 }
 

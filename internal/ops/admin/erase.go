@@ -104,8 +104,11 @@ func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error)
 	case report.MapVersion < e.mapVersion:
 		return "the latest shard map", nil
 	case undone || !order.StartedAt.Equal(report.StartedAt):
-		if ask(ctx, answer.Address, "ERASE", &order) == nil { // or else it is asked again
+		err := ask(ctx, answer.Address, "ERASE", &order)
+		if err == nil {
 			e.orders[answer.Name] = order
+		} else if turnsAway(err.Error()) { // after any other error it is asked again
+			return "", fmt.Errorf("%s: %w", answer.Name, err)
 		}
 		return "a round to begin", nil
 	case report.Erasure.Ended >= order.Round:
