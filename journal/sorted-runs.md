@@ -115,6 +115,7 @@ It read back 628,000 acknowledged writes, and found none lost or wrong. It could
 - Each damaged table also leaves a `struck-N` folder, and a line in the log that wrongly suggests a strike. That was worse than a name: the folder links every file of the node,
   and so keeps its room and stops an erasure. A member's history is in the state that it has lost, so every founding seemed to have gone on without it. It now holds its log against
   a voter's, as after a power cut, and sets nothing aside if that has all of it.
+  A node still makes one if its region loses power just after the damage, probably because no peer then votes. That costs only room.
 
 Merges now share the ceiling of Pebble's compactions, which falls while the log's commits are late. We have no figure for what that gains.
 

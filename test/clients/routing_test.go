@@ -195,9 +195,9 @@ func keepsOtherCallsOffConnectionsThatWaitForTokens(t *testing.T, d *driver) {
 	requests := r.requests()
 	close(healed)
 	running.Wait()
-	for _, free := range requests {
+	for index, free := range requests {
 		ahead := func(q request) bool { return waits(q) && q.connection == free.connection }
-		if !waits(free) && slices.ContainsFunc(requests, ahead) {
+		if !waits(free) && slices.ContainsFunc(requests[:index], ahead) {
 			t.Errorf("%s was sent behind a write that waits: %+v", free.words[0], requests)
 		}
 	}
