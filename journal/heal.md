@@ -55,7 +55,7 @@ and a busy lane runs one at a time. That has not been tried on those machines.
 
 **The aim is missed, and by far.** One run of `catch-up --peak 400000 --calm-seconds 5 --after-seconds 40` on a quiet EPYC, with two lanes a node, left 21.7 million writes. No answer was wrong.
 Every level worked after 54 s, which was 14 s after the load had stopped. The worst second's causal p99 was 2,179 ms, and over 126,000 weaker requests were refused in their own regions.
-The earlier code was not run on that machine, so we do not know how it would have fared. It took 22 s on a Xeon.
+The earlier code took 22 s on a Xeon, and is compared on this machine below.
 
 | seconds after the heal | the one disk wrote, MiB/s | a commit took, ms | a second's causal p99, ms |
 | --- | --- | --- | --- |
@@ -73,7 +73,17 @@ Two changes came from a shorter run that met the same limit, and are in the run 
 The second was then taken out: it lets in a crowd that `TestACrowdIsRefusedOnlyWhileWritesAreSlow` wants refused, and the run showed no gain from it. Both were also in the [trials of floods](overload.md#a-second-look).
 
 The run also had hundreds of thousands of failures in its first seconds, which we put down to the generator. Its spare connections had been silent through the cut, the nodes close such a one when it brings
-a write with an id, and the generator then took them for down. It now closes idle connections, as the clients do. That reading has not been confirmed by another run.
+a write with an id, and the generator then took them for down. It now closes idle connections, as the clients do. The next runs had no such failures.
+
+**The last release heals sooner.** These are one run each on the EPYC, with the same command and the mended generator. The new code ran second on the same disk, which may have cost it, but its earlier run took 54 s.
+So we take it for a regression, and have not traced it. The changes of leader are the first lead. Neither healed before the load stopped, at 40 s, and no answer was wrong.
+
+| | 18d0064d | 42d44817 |
+| --- | ---: | ---: |
+| every level worked after, s | 43.9 | 62.2 |
+| weaker requests that failed in their own regions | 7,929 | 12,371 |
+| the worst second's causal p99, ms | 1,532 | 893 |
+| changes of leader | 50 | 205 |
 
 ## What failed, and what was not built
 

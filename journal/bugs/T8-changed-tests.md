@@ -41,7 +41,8 @@ No easing hides a loss or a wrong answer. One test now passes only with a settin
 | `large/backup.go`, `rig.go`, `serve.go` | They gain options and figures, and judge nothing differently. |
 
 Since that reading, the script in `sim/heldback_test.go` has its A1a mark again, with the default settings, and the run with in-sync sets is a test of its own.
-`test/cluster/security_test.go` has gained one assertion. Neither change has had a second reader.
+`test/cluster/security_test.go` has gained one assertion. A second reader found both stricter.
 
 `test/clients/routing_test.go` failed once on a slow machine, and the test was wrong. A waiting write was repeated after its 500 ms, on the connection that a read had just finished with,
-and the test took the read to be behind that later write. It now looks only at the requests that came before the read. Nothing else in it has changed.
+and the test took the read to be behind that later write. It now looks only at the requests that came before the read. Nothing else in it has changed. A second reader found it as strict,
+and noted an older weakness: a repeat can end the wait for the next call, so a slow run may pass before the read arrives.
