@@ -11,13 +11,13 @@ import (
 // Each list has an entry for each id that tests are marked with, and no other. Each entry has a page in the journal.
 func TestTheKnownIssuesAndAssumptionsAreThoseThatTestsAreMarkedWith(t *testing.T) {
 	t.Chdir("../..")
-	for _, list := range []struct{ mark, page, heading string }{
-		{`(?:known\.Bug|onlyLocalDisksPass)\(t, "(\w+)"`, "known-issues.md", `(?m)^### ([A-Z]\d\w*)\b`},
+	for _, list := range []struct{ mark, page, entry string }{
+		{`(?:known\.Bug|onlyLocalDisksPass)\(t, "(\w+)"`, "known-issues.md", `(?m)^Bug \[(\w+)\]`},
 		{`known\.Limit\(t, "(\w+)"`, "assumptions.md", `(?m)^### .* \((\w+)\)$`},
 	} {
 		marked, listed := map[string]bool{}, map[string]bool{}
 		eachMatch(t, ".", "_test.go", list.mark, func(_, id string) { marked[id] = true })
-		eachMatch(t, "docs", list.page, list.heading, func(_, id string) { listed[id] = true })
+		eachMatch(t, "docs", list.page, list.entry, func(_, id string) { listed[id] = true })
 		if !maps.Equal(marked, listed) {
 			t.Errorf("tests are marked with %v, and docs/%s lists %v",
 				slices.Sorted(maps.Keys(marked)), list.page, slices.Sorted(maps.Keys(listed)))
