@@ -26,7 +26,7 @@ tombstone without its entry. The cursor then stayed behind it, and a node that l
 cache remembers where the first live entry was, and a trim behind 29,900 tombstones looks at two rows. That hint differs between
 replicas, so a log's effort counts only live entries.
 
-| three runs of `BenchmarkThreads`, in µs | 20 entries | 60,000 |
+| three runs of `BenchmarkRedisStreams`, in µs | 20 entries | 60,000 |
 | --- | --- | --- |
 | `XFOLLOW` of one new entry | 3.1 to 3.8 | 3.0 to 4.9 |
 | `XADD` and `XTRIM`, with parsing | 8.2 to 10.9 | 5.7 to 9.1 |

@@ -18,7 +18,7 @@ func newReleaseCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("SHARD must be a number, as `tidemark status` gives it, and not %q", arguments[0])
 			}
-			return mover.Release(ctx, shard, arguments[1])
+			return mover.ReleaseShard(ctx, shard, arguments[1])
 		})
 	command.Long = short + `.
 While a shard is stopped in a region, that region's new writes show nowhere else,

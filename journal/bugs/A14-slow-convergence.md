@@ -132,7 +132,7 @@ Each of these causes was read from that run's logs, counters and profiles.
 | --- | --- | --- |
 | Within two seconds of the heal, all six of `ap`'s regional logs and two of `eu`'s had changed leaders, for hiccups. That threw away what had been merged during the cut. To merge again took 10 s and more under load, and caused the next hiccup. | A leader whose span is awaited hands over only once it has been unwell for a second. A replica keeps its merge for 10 s after it loses the lead, and a successor that has only just begun one gives the lead back. | `TestALeaderThatSendsASpanHandsOverOnlyIfItsDiskStaysSlow`, `TestAMergeOutlastsABriefLossOfTheLead` |
 | `ap`'s spans had about 590 MiB, and 513 could stay in memory. After its leap its logs waited for the rest, block by block, and its cores read some themselves. | Spans may keep three quarters as much as the keys, and not half. | `TestAFoldReadsTheDiskOnlyPastItsShareOfMemory` has the bound |
-| To fold a thread, the table read all its entries, from up to 30 sublevels, to learn that the span's were new. | The thread's head already says where each origin's last entry is. One that is later needs no search. | `TestAThreadIsFoldedWithoutReadingItsEntries`, `TestAColdThreadMergesAsAWarmOneDoes` |
+| To fold a thread, the table read all its entries, from up to 30 sublevels, to learn that the span's were new. | The thread's head already says where each origin's last entry is. One that is later needs no search. | `TestARedisStreamIsFoldedWithoutReadingItsEntries`, `TestAColdRedisStreamMergesAsAWarmOneDoes` |
 | The keys that an entry waited for queued behind all that were only foreseen, and local writes waited behind that entry. | They have a queue of their own. | `TestAFetchThatALogWaitsForDoesNotQueueBehindThoseThatAreOnlyForeseen` |
 | A fold's searches had each store rewrite its sublevels, at up to 700 MiB a second in all. | Searches start compactions only once they have gone on for 30 s. | `TestABurstOfSearchesStartsNoCompaction` |
 | With 1 GiB live and a fixed 256 MiB of room, a node in `ap` collected garbage up to eight times a second. | The room is half of what is live, up to 512 MiB, and the limit falls slowly. | `TestTheMemoryLimitRisesAtOnceAndFallsSlowly` |

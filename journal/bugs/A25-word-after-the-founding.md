@@ -19,4 +19,4 @@ It took no race if `ap` was gone and struck: after an ordinary power cut in `us`
 **Cost.** The strong log has a new command, and its header has grown. A false word with `--risk-strong-writes` can now also end a wait that has begun.
 
 **Tests.** `TestAWordForALaterStartDoesNotLetARepeatOvertakeALostWrite` has the mutant `strong-orphan-late-word`. Those that show the bug are
-`TestAWordEndsTheWaitForTheAccountOfARegionThatWasStruck`, `TestAWordThatComesAfterTheFoundingEndsTheWaitForAccounts`, with the mutant `strong-orphan-word`, and `TestATrustedBootstrapDoesNotRenewTheWaitForAccounts`.
+`TestAWordEndsTheWaitForTheAccountOfARegionThatWasStruck`, `TestAWordThatComesAfterTheUncleanRecoveryEndsTheWaitForAccounts`, with the mutant `strong-orphan-word`, and `TestATrustedRecoveryDoesNotRenewTheWaitForAccounts`.

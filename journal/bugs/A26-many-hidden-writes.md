@@ -14,4 +14,4 @@ A request reads only those listed for its key, and any that have yet to be looke
 
 **Cost.** A few MiB for each replica at worst, for 20 minutes after a founding.
 
-**Tests.** `TestManyHiddenWritesStopNoCheckoutWithAnIDAfterAFounding`. With the mutant `strong-orphan-index`, which lists nothing, a repeat overtakes a hidden write.
+**Tests.** `TestManyHiddenWritesStopNoCheckoutWithAnIDAfterAnUncleanRecovery`. With the mutant `strong-orphan-index`, which lists nothing, a repeat overtakes a hidden write.

@@ -30,7 +30,7 @@ No clock is compared. If the strong log lost nothing, as when no disk was restor
 A region that was copying the struck one's table, and has rows from beyond its stream, gives no account of that stream.
 And [a second strike](A48-two-regions-struck.md) ends no wait while the first region stays apart.
 
-**Tests.** `TestAStrikeOfAWholeRegionLetsCheckoutsWithIDsGoOn` and `TestAStrikeAfterTheFoundingEndsTheWaitForAnAccount` show the bug. `TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated` loses writes of each kind, and brings the region back in nine ways
+**Tests.** `TestAStrikeOfAWholeRegionLetsCheckoutsWithIDsGoOn` and `TestAStrikeAfterTheUncleanRecoveryEndsTheWaitForAnAccount` show the bug. `TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated` loses writes of each kind, and brings the region back in nine ways
 while every machine is read. `TestAStruckRegionBringsBackItsWeakerWrites` does so with no loss. The mutants start with `write-off-`.
 
 **Cost.** A region that was written off exchanges no writes and serves no strong request until it has been vetted, which needs the strong log. That takes a few commits, and a read of its unsent writes.

@@ -11,6 +11,6 @@ Those 2 s also ran while the region was owed nothing.
 **Fix.** A proposer sends a slow participant the log unasked, which took a leader's election from over six round trips to under five. A region in which a machine lags is given eight
 round trips more before it counts as stalled, from when it is first owed something.
 
-**Tests.** `TestABootstrapWithALaggardWastesNoCampaign`, `TestARegionThatIsOnlySlowNeedsNoCopyOfATable`. Both seeds pass at 3487341 with these changes, under the same faults.
+**Tests.** `TestARecoveryWithALaggardWastesNoCampaign`, `TestARegionThatIsOnlySlowNeedsNoCopyOfATable`. Both seeds pass at 3487341 with these changes, under the same faults.
 
 **Cost.** A backlog can pass its bound by up to 34 s of writes, not 2, for a region with a laggard.

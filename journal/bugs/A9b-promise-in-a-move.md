@@ -22,6 +22,6 @@ and drops its proposal, and it takes part only if its log is still as it answere
 **What stays.** The shard still waits if the proposer is the machine that is away, or is the newcomer, or if it or a member that promised has since rebooted. Nothing that runs can then show that the bootstrap failed.
 So it does if a member has promised to more than seven lives without applying any later bootstrap.
 
-**Tests.** `TestABootstrapThatIsCutShortInAMoveDoesNotBlockTheNext` shows the bug. `TestAPromiseIsVoidOnlyIfItsProposerProvesThatItWroteNothing` and `TestAPromiseToAnAbsentProposerMayHaveLetTheNewcomerIn` show the rule's limits; the mutant is `void-promise`.
+**Tests.** `TestARecoveryThatIsCutShortInAMoveDoesNotBlockTheNext` shows the bug. `TestAPromiseIsVoidOnlyIfItsProposerProvesThatItWroteNothing` and `TestAPromiseToAnAbsentProposerMayHaveLetTheNewcomerIn` show the rule's limits; the mutant is `void-promise`.
 
 **Cost.** A memento is 320 bytes for each log, and was 256. A member's answer has two more fields.

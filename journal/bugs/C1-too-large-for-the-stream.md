@@ -16,11 +16,11 @@ over 56 MiB. The two limits had been chosen apart, and a publication and a buria
 - A dropped command is logged as an error, the simulator fails on a frame that is too large, and `status` says how to tell a stuck stream.
 - A large batch gets a second for each 8 MiB before it is sent again. A checkpoint saves each piece of a command once, and the collector no longer decodes a grave at every tick.
 
-**Tests.** `TestDeletingACartThatFourLogsFilledAtOnceStopsNoStream` is the first case. It took 17 GB and 50 s on nine simulated machines, and takes
-under 3 GB and about 10 s on three. At the bounds: `TestDeletingACartThatFourLogsFilledDoesNotStopTheStream`, `TestAPublicationTooLargeForOneRecordStopsNoStream`
+**Tests.** `TestDeletingAHashThatFourLogsFilledAtOnceStopsNoStream` is the first case. It took 17 GB and 50 s on nine simulated machines, and takes
+under 3 GB and about 10 s on three. At the bounds: `TestDeletingAHashThatFourLogsFilledDoesNotStopTheStream`, `TestAPublicationTooLargeForOneRecordStopsNoStream`
 and `TestAKeyDoesNotGrowTooLargeToPublish`, each seen to fail without its part of the fix. On a real secure cluster the 60,000 fields were deleted, and later writes crossed.
 With nine nodes they were deleted in a cut, an emptied node refilled, and after the heal the cluster was healthy in 13 s and was backed up. No node passed 1,400 MiB.
 At the bound itself only the parts were tried: a backup's memory, the queue on disk, and [a snapshot's pages](C1b-snapshot-of-a-large-record.md).
-`TestDeletingAWideCartAtAFollowerReachesEveryMachine` has the nine machines, at a smaller size.
+`TestDeletingAWideHashAtAFollowerReachesEveryMachine` has the nine machines, at a smaller size.
 
 **Cost.** A frame may have 96 MiB, not 64. The widest deletion is still one event on each replica.

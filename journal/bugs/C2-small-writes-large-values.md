@@ -16,7 +16,7 @@ Two relatives were found by reading. A small change kept a whole cart in the cac
 
 **Tests.** `TestSmallWritesThatMeetALargeValueDoNotEachCopyIt` is the first case. Each of these was seen to fail without its fix:
 `TestSmallWritesThatMeetManyLargeValuesAreRevealedOverSeveralEntries`, `TestAPageOfSmallRowsThatMeetLargeValuesIsCopiedOverSeveralEntries`,
-`TestATableDoesNotServeUntilTheStreamsHaveBeenReplayedOverItsCopy`, `TestSmallChangesToLargeCachedCartsBringTheCheckpointForward` and
+`TestATableDoesNotServeUntilTheStreamsHaveBeenReplayedOverItsCopy`, `TestSmallChangesToLargeCachedHashesBringTheCheckpointForward` and
 `TestReadingLargeRecordsKeepsFewInMemory`. On real processes the first case peaked at 54 MiB. With 3,000 different keys of 1 MB, and
 `cache_mib = 256`, no node passed 1,194 MiB in two runs.
 

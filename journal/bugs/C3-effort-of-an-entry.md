@@ -14,7 +14,7 @@ replay, and their submitters send them again. So an entry takes at most that, as
 
 The other way was to stop inside an entry and save a checkpoint there. Snapshots, reads and recovery would all have had to know of half an entry.
 
-**Tests.** `TestDeletionsOfWideCartsAreRationedWhenTheyAreNotCached` is the first case. These fail with no limit on effort:
+**Tests.** `TestDeletionsOfWideHashesAreRationedWhenTheyAreNotCached` is the first case. These fail with no limit on effort:
 `TestAnEntryOfExtremeCommandsAtColdKeysTakesBoundedMemory`, `TestMachinesThatHoldAnEntryOfManyWideDeletionsStartAndAgree`,
 `TestWritesThatAnEntryLeavesAreSentAgain` and `TestAnEntryLeavesOperationsOnLargeKeysToTheNext`. The limit for the whole node has no test.
 With the limit at 400 bytes, so that most entries reach it, 1,000 random seeds passed.

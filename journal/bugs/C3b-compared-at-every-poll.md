@@ -11,7 +11,7 @@ through both copies. It was done before the request was priced, and again at eve
 **Fix.** A replica remembers the outcome for a large key, with both copies' digests. That the region lacked nothing holds until the agreed copy changes.
 That it lacked something holds until either changes, and for eight times as long as the comparison took. One publication of such a key serves the requests that follow it.
 
-**Test.** `TestAGapMakesNoSmallReadOfAWideCartCostly`, both of whose cases failed without the fix.
+**Test.** `TestAGapMakesNoSmallReadOfAWideHashCostly`, both of whose cases failed without the fix.
 `TestARememberedComparisonHidesNoStrongWrite` checks what is remembered, with the mutants `gap-wide-key` and `gap-check-outdated`.
 
 **Cost.** If another region's stream brings what was lacking, a request for the widest cart may wait up to about a second longer than it must.

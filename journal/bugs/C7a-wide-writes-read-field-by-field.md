@@ -13,7 +13,7 @@ tombstones were collected just then, with a lookup for each, which took 9.2 s of
 a strong offer, a publication, a burial and a collection. The pass starts again at the next name when it has gone 2 KiB without one, so scattered names
 cost about a lookup each. What it has read is dropped with that use, and effort is counted as before. A write sorts its fields, so each grave holds neighbours.
 
-**Tests.** `TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes` and `TestEveryWideUseOfAColdCartWaitsForTheDiskOnlyAFewTimes` failed without the fix.
+**Tests.** `TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes` and `TestEveryWideUseOfAColdHashWaitsForTheDiskOnlyAFewTimes` failed without the fix.
 `TestLookingAheadChangesNoAnswer` compares it with a map. At seed 366365 `hostile` failed just before the fix, and with it answered every one of 53,612 requests.
 After C10a's fix it was run again at that seed and at 893558, on a machine that was short of cores for two thirds of the time, and again no request failed.
 

@@ -9,6 +9,6 @@
 **Fix.** The calls on a collection of over 64 elements wait for the end of the entry, and share one comparison. A round of the sweep,
 which compares too, now ends after 16 MiB of keys ([C3a](C3a-work-that-was-not-counted.md)).
 
-**Test.** `TestABurstOfStrongWritesToOneThreadIsNotQuadratic`. On a real secure cluster, another user's longest wait was 0.2 s.
+**Test.** `TestABurstOfStrongWritesToOneRedisStreamIsNotQuadratic`. On a real secure cluster, another user's longest wait was 0.2 s.
 
 **Cost.** None that was seen.

@@ -10,6 +10,6 @@ at a restart, a snapshot or a new transfer. That covers the source's rows, and n
 
 **Fix.** A checkpoint saves the staged table's `Collected`, and a new transfer only adds to it.
 
-**Test.** `TestAStagedMergeKeepsACartsPastBetweenTwoOfItsRows`.
+**Test.** `TestAStagedMergeKeepsThePastOfAHashBetweenTwoOfItsRows`.
 
 **Cost.** A vector more in the header while a copy is staged.

@@ -8,6 +8,6 @@
 
 **Fix.** A log without a state is copied to `struck-N` before it is given up. A struck participant is sent nothing unasked.
 
-**Tests.** `TestALogThatNobodyCanMendIsSetAsideBeforeItIsGivenUp` and `TestAStruckCopyIsSetAsideBeforeABootstrapReplacesIt`.
+**Tests.** `TestALogThatNobodyCanMendIsSetAsideBeforeItIsGivenUp` and `TestAStruckCopyIsSetAsideBeforeARecoveryReplacesIt`.
 
 **Cost.** The strike of a damaged state takes effect only once the copy is made.

@@ -14,6 +14,6 @@ Now the register gives out each generation before any prepare carries it, and ta
 
 Ranking logs by their lists of foundings was tried first. It lost a write, by taking two bootstraps in a row for a history that had had a leader. A history now records the latest founding under which it has had one.
 
-**Tests.** `TestOldMachinesWithHighTermsProveNothing`, `TestASnapshotThatSkippedAGenerationLoses`, `TestAStruckMachineWithHighTermsRejoins` and `TestAFoundingThatNeverHadALeaderSupersedesNothing`.
+**Tests.** `TestOldMachinesWithHighTermsProveNothing`, `TestASnapshotThatSkippedAGenerationLoses`, `TestAStruckMachineWithHighTermsRejoins` and `TestAnUncleanRecoveryThatNeverHadALeaderSupersedesNothing`.
 
 **Cost.** A founding takes one more commit of the strong log. The register has one more field, and a history two. A group that went on from a founding which was entered late, and whose founders have all rebooted since, needs every member for its next bootstrap.

@@ -13,6 +13,6 @@
 **Fix.** The machine gives its proof up first, in its memento, until it next runs Raft. It does so before it asks to join a leader whose answer refutes it, and before it promises or proposes a bootstrap that took its disk to be behind.
 Listing the earlier lives in each answer was tried. That mends only the first way.
 
-**Tests.** `TestADeposedLeaderDoesNotVouchForAMachineThatWasPutBack`, `TestABootstrapThatFailsGivesNoProofBack` and `TestAFoundingThatFailsGivesNoProofBack`.
+**Tests.** `TestADeposedLeaderDoesNotVouchForAMachineThatWasPutBack`, `TestARecoveryThatFailsGivesNoProofBack` and `TestAnUncleanRecoveryThatFailsGivesNoProofBack`.
 
 **Cost.** A prepare has one more field.

@@ -10,6 +10,6 @@ even one that has voted since the second life was named. Without that fix the sc
 
 **Fix.** The witness keeps each name's latest life beside the mark, and the term at which a name last changed its life. The mark counts only against logs from before that.
 
-**Test.** `TestAMachineThatOnlyRebootedKeepsItsProofThroughAFailedBootstrap`.
+**Test.** `TestAMachineThatOnlyRebootedKeepsItsProofThroughAFailedRecovery`.
 
 **Cost.** One more field in the memento, the log's first row and an answer.

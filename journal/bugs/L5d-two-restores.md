@@ -16,6 +16,6 @@
 
 A tester of that fix found that a restore never ended if its backup had a cart by that key's name. Imports now skip the name.
 
-**Tests.** `TestOfTwoRestoresOnlyOneWrites` and `TestABackupThatHasACartByTheClaimsNameIsRestored`.
+**Tests.** `TestOfTwoRestoresOnlyOneWrites` and `TestABackupThatHasAHashByTheClaimsNameIsRestored`.
 
 **Cost.** A reserved key, two strong writes and a second look. A restore that is killed just after its claim leaves a cluster that must be founded anew, as one that is killed later does.

@@ -32,7 +32,7 @@ So were the changes to the tests that first showed the bugs. The old form of eac
 | Seeds strike a stopped machine as powered off, or plainly and then wait six seconds (`strikeStopped`) | The wait only lets the strike take effect before the machine returns. With plain strikes and no wait, as before, 200 seeds of `strike,strike-last,fast-strike,crash` passed |
 | The "trusted" case of `TestAVoterThatWasLeftOutDoesNotOverruleALaterLog` struck the voter too | **So it only repeated "struck".** The other two machines now reboot first, and it demands a refusal until they are trusted |
 | `TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced` heals in another order; three scripts `Sever` what they used to cut; `TestASnapshotOfAnAbandonedHistory…` has higher terms | Each keeps a script on the case that it is for. The old forms pass too, where they could be run apart from a shared helper |
-| `TestALaterBootstrapOutranksOneThatWasNeverHeardOf` sticks its disk 290 ms later | Only its set-up moved, by the 0.3 s that [L3](L3-replaced-machine.md) costs |
+| `TestALaterRecoveryOutranksOneThatWasNeverHeardOf` sticks its disk 290 ms later | Only its set-up moved, by the 0.3 s that [L3](L3-replaced-machine.md) costs |
 | `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` looks for a window of 20 minutes, and shortens a second constant | Both follow the code. It makes the longest delay as long as the window, where in production it is a tenth. With that constant left alone, the test fails with a double increment |
 | `TestOnceLastsFifteenMinutes` expects an id to be gone after 45 minutes, not 37 | The 15 minutes that are promised are demanded as before, and ids now last 20 to 40 |
 | A row of `TestAFamilyEndsWithItsKey` has one more byte | A table's keys now have a space of their own, beside its ids. The row is what is stored |
@@ -101,7 +101,7 @@ Seven mutants got through after [L11a](L11a-struck-reader.md) and [L1b](L1b-skip
 
 - `TestDeposedRegionalLeaderIsNotStale` also pauses for 2 s, within the leader's standing.
 - `TestASnapshotOfAnAbandonedHistoryIsNotTakenForTheBestLog` gets its high terms from generations that were given out, and also runs with the register lost.
-- `TestASnapshotThatSkippedAGenerationLoses` also runs with such generations, and `TestALaterBootstrapOutranksOneThatWasNeverHeardOf` runs eight seeds and not three.
+- `TestASnapshotThatSkippedAGenerationLoses` also runs with such generations, and `TestALaterRecoveryOutranksOneThatWasNeverHeardOf` runs eight seeds and not three.
 
 ## The re-armed scripts, the lone voucher's, and the stronger standing check
 

@@ -138,7 +138,7 @@ func TestARestoreWritesNothingToTheNextClusterAtItsAddresses(t *testing.T) {
 	}
 }
 
-func TestABackupThatHasACartByTheClaimsNameIsRestored(t *testing.T) {
+func TestABackupThatHasAHashByTheClaimsNameIsRestored(t *testing.T) {
 	t.Parallel()
 	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	patiently(t, members(t, source)[0].Address, "CAUSAL", "HSET", service.ClaimKey, "field", "value")

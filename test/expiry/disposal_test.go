@@ -32,7 +32,7 @@ func TestADisposalSparesWhatALeaseCoveredBetweenItsSteps(t *testing.T) {
 			p.expire(eu, 1000)
 		},
 	} {
-		p := newPlay(keytype.Cart)
+		p := newPlay(keytype.Hash)
 		p.hset(us, "user")
 		p.expire(us, 4)
 		p.heal()

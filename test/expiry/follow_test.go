@@ -25,7 +25,7 @@ type follower struct {
 
 func (f *follower) read(p *play, origin, count int) {
 	shown := p.do(origin, request{}).before.shown
-	upToDate := evaluate.History{Detailed: true}
+	upToDate := evaluate.KnownStreams{Detailed: true}
 	for region := range upToDate.Streams {
 		upToDate.Streams[region].Shown = hlc.Max
 	}
@@ -54,7 +54,7 @@ func TestAFollowerPassesNoEntryThatReturnsWithoutBeingTold(t *testing.T) {
 	found := newVerdicts()
 	for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
 		m := newMix(seed)
-		m.kind = keytype.Thread
+		m.kind = keytype.RedisStream
 		m.verbs = []verb{put, put, put, put, expire, expire, expire, []verb{put, remove}[seed%2]}
 		p := newPlay(m.kind)
 		f := follower{cursor: "0"}
@@ -72,7 +72,7 @@ func TestAFollowerPassesNoEntryThatReturnsWithoutBeingTold(t *testing.T) {
 
 // Us has a hidden entry and then a shown one, and ap has a hidden one that is later than both.
 func TestAFollowerOfAStreamInPartsIsNotToldWithoutCause(t *testing.T) {
-	p := newPlay(keytype.Thread)
+	p := newPlay(keytype.RedisStream)
 	p.do(us, request{verb: put})
 	p.expire(us, 20)
 	p.heal()

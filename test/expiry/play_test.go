@@ -123,14 +123,14 @@ func (p *play) line(d *deed) string {
 	case setKeep:
 		return fmt.Sprint("SET k ", d.item, " KEEPTTL")
 	case put:
-		return byType(map[keytype.Type]string{keytype.Cart: "HSET k NAME ITEM", keytype.Set: "SADD k ITEM",
-			keytype.SortedSet: "ZADD k ITEM ITEM", keytype.Thread: "XADD k * item ITEM"})
+		return byType(map[keytype.Type]string{keytype.Hash: "HSET k NAME ITEM", keytype.Set: "SADD k ITEM",
+			keytype.SortedSet: "ZADD k ITEM ITEM", keytype.RedisStream: "XADD k * item ITEM"})
 	case add:
-		return byType(map[keytype.Type]string{keytype.Value: "INCRBY k ITEM", keytype.Cart: "HINCRBY k NAME ITEM",
+		return byType(map[keytype.Type]string{keytype.Value: "INCRBY k ITEM", keytype.Hash: "HINCRBY k NAME ITEM",
 			keytype.SortedSet: "ZINCRBY k ITEM NAME"})
 	case remove:
-		return byType(map[keytype.Type]string{keytype.Cart: "HDEL k NAME", keytype.Set: "SREM k NAME",
-			keytype.SortedSet: "ZREM k NAME", keytype.Thread: "XDEL k NAME"})
+		return byType(map[keytype.Type]string{keytype.Hash: "HDEL k NAME", keytype.Set: "SREM k NAME",
+			keytype.SortedSet: "ZREM k NAME", keytype.RedisStream: "XDEL k NAME"})
 	case del:
 		return "DEL k"
 	case expire:
@@ -161,9 +161,9 @@ func (p *play) do(origin int, r request) *deed {
 	line := p.line(d)
 	if r.verb != get {
 		reply := c.write(d.at, line)
-		if r.verb == put && p.kind == keytype.Thread {
+		if r.verb == put && p.kind == keytype.RedisStream {
 			d.name = reply.Text
-		} else if r.verb == put && p.kind != keytype.Cart {
+		} else if r.verb == put && p.kind != keytype.Hash {
 			d.name = fmt.Sprint(d.item)
 		}
 		c.settle(d.at)

@@ -16,11 +16,11 @@ var (
 )
 
 var verbsOf = map[keytype.Type][]verb{
-	keytype.Value:     {get, set, setNew, setKeep, add, del, expire},
-	keytype.Cart:      {get, put, add, remove, del, expire},
-	keytype.SortedSet: {get, put, add, remove, del, expire},
-	keytype.Set:       {get, put, remove, del, expire},
-	keytype.Thread:    {get, put, remove, del, expire},
+	keytype.Value:       {get, set, setNew, setKeep, add, del, expire},
+	keytype.Hash:        {get, put, add, remove, del, expire},
+	keytype.SortedSet:   {get, put, add, remove, del, expire},
+	keytype.Set:         {get, put, remove, del, expire},
+	keytype.RedisStream: {get, put, remove, del, expire},
 }
 
 // mix is what a seed decides before its history begins.
@@ -39,7 +39,7 @@ type mix struct {
 
 func newMix(seed uint64) *mix {
 	m := &mix{Rand: rand.New(rand.NewPCG(seed, 1))}
-	kinds := []keytype.Type{keytype.Value, keytype.Value, keytype.Cart, keytype.Cart, keytype.SortedSet, keytype.Set, keytype.Thread}
+	kinds := []keytype.Type{keytype.Value, keytype.Value, keytype.Hash, keytype.Hash, keytype.SortedSet, keytype.Set, keytype.RedisStream}
 	m.kind = kinds[m.IntN(len(kinds))]
 	for _, v := range verbsOf[m.kind] {
 		weight := m.IntN(4) * m.IntN(3)

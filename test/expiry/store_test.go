@@ -105,7 +105,7 @@ func (c *keyCopy) takeWritten() [][]byte {
 
 // settle does what comes before any read.
 func (c *keyCopy) settle(now moment) {
-	for c.commit(evaluate.Mark(c.record, now.stamp())) || c.commit(evaluate.Sweep(c.record, hlc.Max)) {
+	for c.commit(evaluate.Mark(c.record, now.stamp())) || c.commit(evaluate.RetractRemnants(c.record, hlc.Max)) {
 	}
 }
 
@@ -149,7 +149,7 @@ func (c *keyCopy) view(now moment) (v view, consistent bool) {
 		}
 	}
 	switch evaluate.TypeOf(c.record) {
-	case keytype.Cart:
+	case keytype.Hash:
 		everySecond(c.read(now, "HGETALL k").Items)
 		length = "HLEN k"
 	case keytype.SortedSet:
@@ -158,7 +158,7 @@ func (c *keyCopy) view(now moment) (v view, consistent bool) {
 	case keytype.Set:
 		items = c.read(now, "SMEMBERS k").Items
 		length = "SCARD k"
-	case keytype.Thread:
+	case keytype.RedisStream:
 		for _, entry := range c.read(now, "XRANGE k - +").Items {
 			everySecond(entry.Items[1].Items)
 		}

@@ -120,7 +120,7 @@ func TestStories(t *testing.T) {
 			p.fields(us)
 		}},
 	} {
-		p := newPlay(keytype.Cart)
+		p := newPlay(keytype.Hash)
 		story.play(p)
 		p.heal()
 		if got := p.fields(us); got != story.want {

@@ -91,7 +91,7 @@ func (r *run) replacedReturns() {
 			writes := r.plant(reg, causal, 24)
 			r.all("crash", h[:2]...)
 			putBack()
-			if blind == "had long been down" { // it has missed a founding, and so looks as if its disk had gone back too
+			if blind == "had long been down" { // it has missed an unclean recovery, and so looks as if its disk had gone back too
 				r.noteReplaced(h[2])
 			}
 			r.all("start", h[0], h[2])

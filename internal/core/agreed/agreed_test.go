@@ -81,7 +81,7 @@ func TestAMapIsAgreedOnlyInPlaceOfTheOneThatItWasMadeFrom(t *testing.T) {
 	}
 }
 
-// The floor rises within seconds of a bootstrap, and says only that what was deleted by then has been dropped.
+// The floor rises within seconds of a recovery, and says only that what was deleted by then has been dropped.
 func TestALostWriteMarksItsKeyThoughTheFloorHasPassedIt(t *testing.T) {
 	const floor = 1000
 	by := cell.Author{Origin: cell.Strong, Stamp: 100}
@@ -96,7 +96,7 @@ func TestALostWriteMarksItsKeyThoughTheFloorHasPassedIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, key := emptyMachine(t), []byte("n")
-			m.Bootstrap(1, recovery.Doubt{Needed: 1})
+			m.Recovered(1, recovery.Doubt{Needed: 1})
 			m.beginEntry()
 			m.Apply(DropDeleted(floor, floor, nil))
 			m.markOrphans(m.Record(key), cell.Delta{Key: key, Parts: []cell.Part{{Cell: test.offered}}})
@@ -109,37 +109,37 @@ func TestALostWriteMarksItsKeyThoughTheFloorHasPassedIt(t *testing.T) {
 	}
 }
 
-// A write's region checked what it lacked before it knew of the founding, and an account may be as late.
-func TestWhatWasSubmittedBeforeAFoundingCountsForNothing(t *testing.T) {
+// A write's region checked what it lacked before it knew of the unclean recovery, and an account may be as late.
+func TestWhatWasSubmittedBeforeAnUncleanRecoveryCountsForNothing(t *testing.T) {
 	m := emptyMachine(t)
-	m.Bootstrap(2, recovery.Doubt{Needed: 1})
-	m.Found(2, recovery.Doubt{Needed: 1}, nil)
+	m.Recovered(2, recovery.Doubt{Needed: 1})
+	m.RecoveredUncleanly(2, recovery.Doubt{Needed: 1}, nil)
 	m.beginEntry()
 	m.Apply(GiveAccount(1, 0, Account{Epoch: 1, Through: 1}))
 	if _, accounts := m.Accounts(); accounts[0] != (Account{}) {
 		t.Errorf("the account for another founding was taken: %+v", accounts)
 	}
 	request := &command.Request{Once: []byte("id"), Command: command.Command{Operation: command.Delete, Key: []byte("k")}}
-	for founding := range uint64(3) {
-		m.Apply(Execute(request, Offer{Delta: cell.Delta{Key: request.Key}, Founding: founding}, 0, Barrier{Epoch: 1}, version.Newest))
-		if m.Outcome().Refused != (founding != 2) {
-			t.Errorf("a write that was checked under founding %d got %+v", founding, m.Outcome())
+	for uncleanTerm := range uint64(3) {
+		m.Apply(Execute(request, Offer{Delta: cell.Delta{Key: request.Key}, UncleanTerm: uncleanTerm}, 0, Barrier{Epoch: 1}, version.Newest))
+		if m.Outcome().Refused != (uncleanTerm != 2) {
+			t.Errorf("a write that was checked under founding %d got %+v", uncleanTerm, m.Outcome())
 		}
 	}
 }
 
-func TestAWordEndsOnlyTheWaitOfTheFoundingThatItsMachinesTookPartIn(t *testing.T) {
+func TestAWordEndsOnlyTheWaitOfTheUncleanRecoveryThatItsMachinesTookPartIn(t *testing.T) {
 	m := emptyMachine(t)
 	found := func(term uint64, lives ...uint64) {
 		doubt := recovery.Doubt{Needed: 2, Unproven: []topology.NodeID{0, 1}}
-		m.Bootstrap(term, doubt)
-		m.Found(term, doubt, lives)
+		m.Recovered(term, doubt)
+		m.RecoveredUncleanly(term, doubt, lives)
 		m.beginEntry()
 	}
 	expect := func(want uint64, when string) {
 		t.Helper()
-		if founding, _ := m.Accounts(); founding != want {
-			t.Errorf("%s, the wait is that of founding %d; want %d", when, founding, want)
+		if uncleanTerm, _ := m.Accounts(); uncleanTerm != want {
+			t.Errorf("%s, the wait is that of founding %d; want %d", when, uncleanTerm, want)
 		}
 	}
 	first, second, rebooted := recovery.NewID(0, 1<<32), recovery.NewID(1, 1<<32), recovery.NewID(1, 2<<32)

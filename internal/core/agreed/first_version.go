@@ -44,15 +44,15 @@ func (m *Machine) leaveFirstVersion() {
 		m.retired = []disk.Span{m.space.Sub(repeatableSpace).Span()}
 	}
 	m.first = firstState{}
-	m.founding.left = 0
+	m.unclean.left = 0
 	m.replaced.left = 0
 }
 
 func (o *orphanWatch) ageAsFirst(elapsed time.Duration) {
-	for _, wait := range [...]*founding{&o.founding, &o.replaced} {
+	for _, wait := range [...]*uncleanRecovery{&o.unclean, &o.replaced} {
 		wait.left -= elapsed
 		if wait.left <= 0 {
-			*wait = founding{}
+			*wait = uncleanRecovery{}
 		}
 	}
 	o.watchFor -= elapsed
@@ -61,7 +61,7 @@ func (o *orphanWatch) ageAsFirst(elapsed time.Duration) {
 	}
 }
 
-// doubtList relies on a write-off's number, which is no less than the term of the founding that led to it, and less
+// doubtList relies on a write-off's number, which is no less than the term of the unclean recovery that led to it, and less
 // than any later one's.
 func (m *Machine) doubtList(numbers regional.WriteOffs) {
 	for region, number := range numbers {
@@ -92,7 +92,7 @@ func (m *Machine) recallAsFirst(key, id []byte, partial bool) (reply []byte, fou
 	switch {
 	case found && (partial || anyAway):
 		reply = replyStillAway
-	case !found && m.founding.term != 0 && anyAway && !m.mayHaveRepeated(key):
+	case !found && m.unclean.term != 0 && anyAway && !m.mayHaveRepeated(key):
 		m.first.repeatable.Remember(key, markID, []byte{1})
 	}
 	return reply, found
@@ -120,7 +120,7 @@ func (m *Machine) applySettle(r *wire.Reader) {
 	}
 }
 
-// wouldUndo reports whether a lost write would replace one that has been made since the founding.
+// wouldUndo reports whether a lost write would replace one that has been made since the unclean recovery.
 func (m *Machine) wouldUndo(record *table.Record, cells cell.Delta) bool {
 	return slices.ContainsFunc(cells.Parts, func(part cell.Part) bool {
 		if part.Cell.Stamp() <= m.epoch {

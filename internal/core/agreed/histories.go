@@ -11,8 +11,8 @@ import (
 // those may repeat a write which that recovery gave up. So the state keeps the history of each stream that it depends on, and a
 // region that reconciles compares with it (see stream/compare.go). A history comes in the very operation that first depends on it.
 
-// History is the way by which one region's stream came to an epoch. It means nothing here.
-type History struct {
+// EncodedLineage is the way by which one region's stream came to an epoch. It means nothing here.
+type EncodedLineage struct {
 	Epoch   hlc.Timestamp
 	Encoded []byte
 }
@@ -21,25 +21,27 @@ type History struct {
 type Amendment struct {
 	Origin   hlc.Region
 	Replaces hlc.Timestamp
-	History
+	EncodedLineage
 }
 
-// History returns the latest that an operation has brought of an origin's stream, or the zero History.
-func (m *Machine) History(origin hlc.Region) History { return m.histories[origin] }
+// EncodedLineage returns the latest that an operation has brought of an origin's stream, or the zero History.
+func (m *Machine) EncodedLineage(origin hlc.Region) EncodedLineage { return m.histories[origin] }
 
-func (h History) encode(w *wire.Writer) {
+func (h EncodedLineage) encode(w *wire.Writer) {
 	w.Stamp(h.Epoch)
 	w.Blob(h.Encoded)
 }
 
-func decodeHistory(r *wire.Reader) History { return History{r.Stamp(), bytes.Clone(r.Blob())} }
+func decodeHistory(r *wire.Reader) EncodedLineage {
+	return EncodedLineage{r.Stamp(), bytes.Clone(r.Blob())}
+}
 
 func encodeAmendments(w *wire.Writer, amendments []Amendment) {
 	w.Count(len(amendments))
 	for _, a := range amendments {
 		w.Byte(byte(a.Origin))
 		w.Stamp(a.Replaces)
-		a.History.encode(w)
+		a.EncodedLineage.encode(w)
 	}
 }
 
@@ -58,7 +60,7 @@ func (m *Machine) amend(amendments []Amendment) bool {
 		}
 	}
 	for _, a := range amendments {
-		m.histories[a.Origin] = a.History
+		m.histories[a.Origin] = a.EncodedLineage
 	}
 	return true
 }

@@ -17,20 +17,20 @@ import (
 // get their ONCE ids back. So until those would have been forgotten, such a key takes no write whose id is unknown.
 // This is the mirror of regional/data_orphans.go.
 type orphanWatch struct {
-	// watchFor is what is left of one window since the last bootstrap that may have lost entries.
+	// watchFor is what is left of one window since the last recovery that may have lost entries.
 	watchFor time.Duration
 	// anyMarked spares looking for a mark.
 	anyMarked bool
-	// founding is the last such bootstrap that has had no operator's word. Its wait covers those before it too.
+	// unclean is the last such recovery that has had no operator's word. Its wait covers those before it too.
 	// Replaced is the one before it, which is in force again if a word shows that the last lost nothing.
-	founding, replaced founding
+	unclean, replaced uncleanRecovery
 	// doubt is what such a word must still end, and lives has those of the machines that took part.
 	doubt recovery.Doubt
 	lives []uint64
 }
 
-// founding is the wait that follows one. The zero founding is none.
-type founding struct {
+// uncleanRecovery is the wait that follows one. The zero value is none.
+type uncleanRecovery struct {
 	term uint64 // compared only for equality
 	// left is what remains of the wait in version.First.
 	left time.Duration
@@ -40,7 +40,7 @@ type founding struct {
 	secondhand [hlc.Regions][hlc.Regions]Secondhand
 }
 
-// Account is a region's word that every strong write which it published before a founding, and which it still
+// Account is a region's word that every strong write which it published before an unclean recovery, and which it still
 // has, is in its stream up to Through. That is a time of the stream's own, in Epoch. The zero Account is no word.
 type Account struct{ Epoch, Through hlc.Timestamp }
 
@@ -53,17 +53,17 @@ var replyOrphaned = []byte("-UNKNOWN two regions lost their disks, and a strong 
 func (o *orphanWatch) encode(w *wire.Writer, in version.Number) {
 	w.Int(int64(o.watchFor))
 	w.Bool(o.anyMarked)
-	o.founding.encode(w, in)
+	o.unclean.encode(w, in)
 	o.replaced.encode(w, in)
 	o.doubt.Encode(w)
 	recovery.EncodeIDs(w, o.lives)
 }
 
 func decodeOrphanWatch(r *wire.Reader, in version.Number) orphanWatch {
-	return orphanWatch{time.Duration(r.Int()), r.Bool(), decodeFounding(r, in), decodeFounding(r, in), recovery.DecodeDoubt(r), recovery.DecodeIDs(r)}
+	return orphanWatch{time.Duration(r.Int()), r.Bool(), decodeUncleanRecovery(r, in), decodeUncleanRecovery(r, in), recovery.DecodeDoubt(r), recovery.DecodeIDs(r)}
 }
 
-func (f founding) encode(w *wire.Writer, in version.Number) {
+func (f uncleanRecovery) encode(w *wire.Writer, in version.Number) {
 	w.Uint(f.term)
 	if in == version.First {
 		w.Int(int64(f.left))
@@ -78,8 +78,8 @@ func (f founding) encode(w *wire.Writer, in version.Number) {
 	}
 }
 
-func decodeFounding(r *wire.Reader, in version.Number) founding {
-	f := founding{term: r.Uint()}
+func decodeUncleanRecovery(r *wire.Reader, in version.Number) uncleanRecovery {
+	f := uncleanRecovery{term: r.Uint()}
 	if in == version.First {
 		f.left = time.Duration(r.Int())
 	}
@@ -108,21 +108,23 @@ func (o *orphanWatch) age(elapsed time.Duration) {
 	}
 }
 
-// Found implements consensus.Machine. A log that has nothing cannot tell whether it is new or was lost whole, so it asks for accounts too.
-func (m *Machine) Found(term uint64, doubt recovery.Doubt, lives []uint64) {
-	m.founding, m.replaced = founding{term: term}, m.founding
+// RecoveredUncleanly implements consensus.Machine. A log that has nothing cannot tell whether it is new or was lost
+// whole, so it asks for accounts too.
+func (m *Machine) RecoveredUncleanly(term uint64, doubt recovery.Doubt, lives []uint64) {
+	m.unclean, m.replaced = uncleanRecovery{term: term}, m.unclean
 	m.doubt, m.lives = doubt, lives
 	if m.inFirstVersion() {
-		m.founding.left = m.onceWindow
+		m.unclean.left = m.onceWindow
 	}
 }
 
-// AwaitsTrust reports whether an operator's word for the disk of the machine with this life would lessen the founding's doubt.
+// AwaitsTrust reports whether an operator's word for the disk of the machine with this life would lessen the unclean
+// recovery's doubt.
 //
 // The machine must not have rebooted since it took part. A word that is given after a later start may be true
-// of that start, and yet be for a disk that was restored before the founding.
+// of that start, and yet be for a disk that was restored before the unclean recovery.
 func (m *Machine) AwaitsTrust(life uint64) bool {
-	return m.founding.term != 0 && slices.Contains(m.lives, life) && m.doubt.Awaits(recovery.MachineOf(life))
+	return m.unclean.term != 0 && slices.Contains(m.lives, life) && m.doubt.Awaits(recovery.MachineOf(life))
 }
 
 // Trust encodes the command that passes on such a word.
@@ -132,8 +134,8 @@ func Trust(life uint64) []byte {
 	return w.Bytes
 }
 
-// applyTrust leaves, once the doubt has ended, the wait that there would have been had the word come before the founding.
-// The word says nothing of what an earlier founding lost. An account that was taken since will do for that one too.
+// applyTrust leaves, once the doubt has ended, the wait that there would have been had the word come before the unclean recovery.
+// The word says nothing of what an earlier unclean recovery lost. An account that was taken since will do for that one too.
 func (m *Machine) applyTrust(life uint64) {
 	if !m.AwaitsTrust(life) {
 		return
@@ -143,29 +145,29 @@ func (m *Machine) applyTrust(life uint64) {
 	}
 	for region, earlier := range m.replaced.accounts {
 		if m.replaced.term != 0 && earlier == (Account{}) {
-			m.replaced.accounts[region] = m.founding.accounts[region]
+			m.replaced.accounts[region] = m.unclean.accounts[region]
 		}
 	}
-	m.founding, m.replaced, m.lives = m.replaced, founding{}, nil
+	m.unclean, m.replaced, m.lives = m.replaced, uncleanRecovery{}, nil
 }
 
-// Accounts returns the founding that may have lost strong writes, or zero, and what the regions have said since.
-func (m *Machine) Accounts() (founding uint64, accounts [hlc.Regions]Account) {
-	return m.founding.term, m.founding.accounts
+// Accounts returns the unclean recovery that may have lost strong writes, or zero, and what the regions have said since.
+func (m *Machine) Accounts() (uncleanTerm uint64, accounts [hlc.Regions]Account) {
+	return m.unclean.term, m.unclean.accounts
 }
 
-// GiveAccount encodes the command that records a region's account. It must have been taken after the founding.
-func GiveAccount(founding uint64, region hlc.Region, account Account) []byte {
+// GiveAccount encodes the command that records a region's account. It must have been taken after the unclean recovery.
+func GiveAccount(uncleanTerm uint64, region hlc.Region, account Account) []byte {
 	w := wire.Writer{Bytes: []byte{accountCommand}}
-	w.Uint(founding)
+	w.Uint(uncleanTerm)
 	w.Byte(byte(region))
 	account.encode(&w)
 	return w.Bytes
 }
 
-func (m *Machine) applyAccount(founding uint64, region hlc.Region, account Account) {
-	if founding == m.founding.term {
-		m.founding.accounts[region] = account
+func (m *Machine) applyAccount(uncleanTerm uint64, region hlc.Region, account Account) {
+	if uncleanTerm == m.unclean.term {
+		m.unclean.accounts[region] = account
 	}
 }
 

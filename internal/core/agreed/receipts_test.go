@@ -90,7 +90,7 @@ func TestAListThatLeftOutWhatMayBeGoneLeavesTheNote(t *testing.T) {
 		"the ledger ages": (*offering).passWindow,
 		"the log is lost": func(o *offering) {
 			_ = o.Restore(disk.Space{Reader: o.store}, nil) // as it did before
-			o.Bootstrap(2, recovery.Doubt{Needed: 1})
+			o.Recovered(2, recovery.Doubt{Needed: 1})
 			o.beginEntry()
 		},
 	} {

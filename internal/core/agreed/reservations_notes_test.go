@@ -14,7 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// resume leaves the machine as a bootstrap in doubt does, with its clock a little on.
+// resume leaves the machine as a recovery in doubt does, with its clock a little on.
 func (s *shop) resume(skipped hlc.Timestamp) {
 	s.epoch, s.doubtedAt = 0, s.clock
 	s.clock += skipped

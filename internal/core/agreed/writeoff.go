@@ -36,16 +36,16 @@ func (m *Machine) AwaitsVetting(region hlc.Region) bool {
 	return m.vetted[region] < m.writtenOff[region]
 }
 
-// Secondhand returns what each region has said of an origin's stream since the founding that Accounts gives.
+// Secondhand returns what each region has said of an origin's stream since the unclean recovery that Accounts gives.
 func (m *Machine) Secondhand(origin hlc.Region) [hlc.Regions]Secondhand {
-	return m.founding.secondhand[origin]
+	return m.unclean.secondhand[origin]
 }
 
-// BothSecondhand returns what the other two regions said of an origin's stream, after the latest founding that
-// is on record with both. That founding is zero if there is none.
+// BothSecondhand returns what the other two regions said of an origin's stream, after the latest unclean recovery that
+// is on record with both. That unclean recovery is zero if there is none.
 func (m *Machine) BothSecondhand(origin hlc.Region) (term uint64, accounts [2]Account) {
 	others := origin.Others()
-	for _, f := range [...]*founding{&m.founding, &m.replaced} {
+	for _, f := range [...]*uncleanRecovery{&m.unclean, &m.replaced} {
 		if first, second := f.secondhand[origin][others[0]], f.secondhand[origin][others[1]]; first.Given && second.Given {
 			return f.term, [...]Account{first.Account, second.Account}
 		}
@@ -61,10 +61,10 @@ func WriteOff(numbers regional.WriteOffs) []byte {
 }
 
 // GiveSecondhand encodes the command that records a holder's account of an origin's stream. It
-// must have been taken after the founding, and after the holder had committed these write-offs.
-func GiveSecondhand(founding uint64, numbers regional.WriteOffs, origin, holder hlc.Region, account Account) []byte {
+// must have been taken after the unclean recovery, and after the holder had committed these write-offs.
+func GiveSecondhand(uncleanTerm uint64, numbers regional.WriteOffs, origin, holder hlc.Region, account Account) []byte {
 	w := wire.Writer{Bytes: []byte{secondhandCommand}}
-	w.Uint(founding)
+	w.Uint(uncleanTerm)
 	numbers.Encode(&w)
 	w.Byte(byte(origin))
 	w.Byte(byte(holder))
@@ -72,9 +72,9 @@ func GiveSecondhand(founding uint64, numbers regional.WriteOffs, origin, holder 
 	return w.Bytes
 }
 
-func (m *Machine) applySecondhand(founding uint64, numbers regional.WriteOffs, origin, holder hlc.Region, account Account) {
-	if m.noteWriteOffs(numbers); founding == m.founding.term {
-		m.founding.secondhand[origin][holder] = Secondhand{true, account}
+func (m *Machine) applySecondhand(uncleanTerm uint64, numbers regional.WriteOffs, origin, holder hlc.Region, account Account) {
+	if m.noteWriteOffs(numbers); uncleanTerm == m.unclean.term {
+		m.unclean.secondhand[origin][holder] = Secondhand{true, account}
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 
 const struck = 2
 
-// withRegionWrittenOff returns a machine that has just been founded without that region.
+// withRegionWrittenOff returns a machine that has just been recovered uncleanly without that region.
 func withRegionWrittenOff(t *testing.T) *Machine {
 	m, doubt := emptyMachine(t), recovery.Doubt{Needed: 1}
-	m.Bootstrap(7, doubt)
-	m.Found(7, doubt, nil)
+	m.Recovered(7, doubt)
+	m.RecoveredUncleanly(7, doubt, nil)
 	m.beginEntry()
 	m.Apply(WriteOff(regional.WriteOffs{struck: 7}))
 	return m

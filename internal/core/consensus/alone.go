@@ -12,7 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// When a regional log has a vacant slot and then loses one of its two voters, the other founds it again as its lone voter
+// When a regional log has a vacant slot and then loses one of its two voters, the other recovers it uncleanly as its lone voter
 // (rule 4 of package recovery). The shard then goes on closing time and exchanging streams, so that it holds up no other.
 // Any machine that returns joins beside it, and the third slot is vacant again.
 
@@ -49,7 +49,7 @@ func (g *Group) copyLoneVoter(leader topology.NodeID) {
 // precedes reports whether a log with this history and end is further on in this member's history.
 // A lone voter's then has all that was committed of this member's log.
 func (g *Group) precedes(history recovery.History, end raftlog.Point) bool {
-	return slices.Contains(history.Foundings, g.loggedHistory().Founding()) && g.log.Last().Before(end)
+	return slices.Contains(history.UncleanTerms, g.loggedHistory().UncleanTerm()) && g.log.Last().Before(end)
 }
 
 // admitBeside has the lone voter propose the change that gives a second machine a vote.

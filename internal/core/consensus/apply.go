@@ -118,8 +118,8 @@ func (g *Group) apply(entry *raftpb.Entry) {
 	number, kind := openEntry(r)
 	g.raiseVersion(number)
 	switch kind {
-	case bootstrapEntry:
-		g.applyBootstrap(entry, r)
+	case recoveryEntry:
+		g.applyRecovery(entry, r)
 	case placedEntry:
 		g.placedBy = max(g.placedBy, r.Uint())
 	case inSyncEntry:

@@ -17,7 +17,7 @@ import (
 // have used it. A later one may then excuse for them, if the disk is declared local or an operator vouches for it.
 // While the power stays on, the same is kept in memory (arbiter_memento.go).
 
-// mostProcesses bounds that list. An arbiter that has been forgotten only makes a bootstrap wait.
+// mostProcesses bounds that list. An arbiter that has been forgotten only makes a recovery wait.
 const mostProcesses = 16
 
 // These rows are in the log's store, beyond every shard's prefix.

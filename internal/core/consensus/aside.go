@@ -11,7 +11,8 @@ import (
 
 // comparison is what a member that has yet to run Raft has learned by holding its log against a voter's.
 type comparison struct {
-	// within is a founding whose history has committed all of this member's log, and beyond one whose voter could not show that.
+	// within is an unclean recovery whose history has committed all of this member's log, and beyond one whose voter
+	// could not show that.
 	within, beyond uint64
 	askAt          time.Duration
 }
@@ -26,11 +27,11 @@ func (g *Group) mayHaveOnlyCopy(theirs recovery.History) bool {
 	if dropped, known := theirs.Dropped(own, g.log.Last()); dropped || known && !g.damaged() && !slices.Contains(theirs.Struck, g.self) {
 		return dropped
 	}
-	return theirs.FoundedWithout(g.self, own, g.log.Promised())
+	return theirs.RecoveredWithout(g.self, own, g.log.Promised())
 }
 
-// mayGiveUpLog reports whether this member may take another's log in place of its own. If that was founded without this disk,
-// its own may have the only copy of a write, and is first set aside.
+// mayGiveUpLog reports whether this member may take another's log in place of its own. If that was recovered uncleanly
+// without this disk, its own may have the only copy of a write, and is first set aside.
 func (g *Group) mayGiveUpLog(theirs recovery.History) bool {
 	if !g.mayHaveOnlyCopy(theirs) {
 		return true
@@ -46,16 +47,16 @@ func (g *Group) mayHaveBeenHeard(theirs recovery.History) bool {
 		return g.damage.lostLog == 0 && !slices.Contains(theirs.Struck, g.self)
 	}
 	rebooted := !slices.Contains(g.loggedHistory().Lives, g.memento.life)
-	return rebooted && g.log.Promised() >= theirs.Founding() && !slices.Contains(theirs.Struck, g.self)
+	return rebooted && g.log.Promised() >= theirs.UncleanTerm() && !slices.Contains(theirs.Struck, g.self)
 }
 
 // mayFollow is mayGiveUpLog for another member's answer.
 //
 // A history from before version.Fourth has no splices, and a disk records only its latest promise.
-// So after power cuts in a recovery, one that every founding heard looks like
+// So after power cuts in a recovery, one that every unclean recovery heard looks like
 // one that only the last did. The logs tell whether that matters: if theirs has committed all of this one, nothing is given up.
 func (g *Group) mayFollow(from topology.NodeID, a recovery.Answer) bool {
-	c, founding := &g.member.rejoin.comparison, a.History.Founding()
+	c, uncleanTerm := &g.member.rejoin.comparison, a.History.UncleanTerm()
 	if !a.Leads && !a.Running.Lists(g.member.id) && !g.damaged() {
 		return false // it has no log to offer yet
 	}
@@ -63,9 +64,9 @@ func (g *Group) mayFollow(from topology.NodeID, a recovery.Answer) bool {
 		return g.mayGiveUpLog(a.History)
 	}
 	switch {
-	case c.within == founding:
+	case c.within == uncleanTerm:
 		return true
-	case c.beyond == founding || !a.Votes():
+	case c.beyond == uncleanTerm || !a.Votes():
 		return g.mayGiveUpLog(a.History)
 	case g.Clock.Elapsed() >= c.askAt:
 		// A fetch is answered only for a voter's ID, which this member may not have yet. So it gives the other's own.
@@ -76,11 +77,11 @@ func (g *Group) mayFollow(from topology.NodeID, a recovery.Answer) bool {
 }
 
 // onComparison takes the reply to mayFollow's fetch, which starts at this log's end only if the voter's log passes through that.
-// An ID runs Raft under one founding only, so the answer and the reply are of the same.
+// An ID runs Raft under one unclean recovery only, so the answer and the reply are of the same.
 func (g *Group) onComparison(a recovery.Answer, w welcome) {
 	if c := &g.member.rejoin.comparison; w.base == g.log.Last() && w.base.Index <= w.target.Index {
-		c.within = a.History.Founding()
+		c.within = a.History.UncleanTerm()
 	} else {
-		c.beyond = a.History.Founding()
+		c.beyond = a.History.UncleanTerm()
 	}
 }

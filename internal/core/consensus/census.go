@@ -18,7 +18,8 @@ type Outsider struct {
 	Dead, Removed bool // as the map says
 }
 
-// census is what the proposer of a bootstrap that may lose entries has heard from the outsiders. Package recovery says why it asks.
+// census is what the proposer of a recovery that may lose entries has heard from the outsiders. Package recovery says
+// why it asks.
 type census struct {
 	copies           map[topology.NodeID]heardCopy // nil unless a census is under way
 	beganAt, askedAt time.Duration
@@ -37,7 +38,8 @@ type heardCopy struct {
 	silent bool
 }
 
-// heardOutsiders reports whether nothing outside the roster stands in the way of this member's bootstrap, and if not works towards that.
+// heardOutsiders reports whether nothing outside the roster stands in the way of this member's recovery, and if not
+// works towards that.
 func (g *Group) heardOutsiders(decision recovery.Decision) bool {
 	if !decision.MayLose() || len(g.config.Outsiders) == 0 {
 		return true
@@ -66,7 +68,7 @@ func (g *Group) heardOutsiders(decision recovery.Decision) bool {
 	if c.taking = nil; decision.Action == recovery.TakeLeftover {
 		g.takeLeftover(decision.Proposer)
 	}
-	return decision.Action == recovery.Bootstrap
+	return decision.Action == recovery.Recover
 }
 
 const askRemovedEvery = 2 * time.Second

@@ -141,7 +141,7 @@ func generationSpace(state disk.Reader, address peers.Address, number uint64) di
 func readMark(generation disk.Space, newest version.Number) (mark, error) {
 	row, found := generation.Get(generation.Sub(markRow).Prefix)
 	if !found {
-		// Before its first bootstrap a group has one voter, which is nobody.
+		// Before its first recovery a group has one voter, which is nobody.
 		nobody := &raftpb.ConfState{Voters: []uint64{uint64(topology.Nobody)}}
 		return mark{version: version.First, applied: raftlog.Genesis, voters: nobody}, nil
 	}

@@ -117,7 +117,7 @@ func (c *diskCheck) post(found finding) {
 	}
 }
 
-// needed reports whether the log may come to be founded on a disk that has yet to be checked.
+// needed reports whether the log may come to be recovered on a disk that has yet to be checked.
 func (c *diskCheck) needed() bool {
 	g := c.group
 	if !c.takesPart() || !g.adrift() || g.Leader() != topology.Nobody {

@@ -4,8 +4,8 @@
 // Raft assumes that a disk never goes back, and no disk can show that it has not.
 // So after a restart the node takes a new Raft ID, has the leader swap it for the
 // old one, and catches up before it votes (rejoin.go). If too few old IDs are left
-// to elect a leader, the group is bootstrapped again on the best log that its members
-// have (bootstrap.go); package recovery says when that is safe. A member that stays away
+// to elect a leader, the group is recovered on the best log that its members
+// have (recover.go); package recovery says when that is safe. A member that stays away
 // loses its vote (vacate.go). A group moves to other machines much as a member rejoins (move.go),
 // and a copy that it leaves behind is kept until its leader lets it go (leftover.go).
 // A member that is short of disk sits out (room.go). An acknowledged entry survives as long as one copy of it does.
@@ -43,12 +43,12 @@ type Machine interface {
 	Check(space disk.Space, header []byte) error
 	// UseVersion is called when the log's version rises, and for an empty state. A header must keep it.
 	UseVersion(version.Number)
-	// Bootstrap starts a term in which the group was bootstrapped. Unless doubt is None,
+	// Recovered starts a term in which the group was recovered. Unless doubt is None,
 	// entries that were committed before it may be missing.
-	Bootstrap(term uint64, doubt recovery.Doubt)
-	// Found follows a Bootstrap whose doubt no operator's word had ended beforehand. That includes a log's very first.
+	Recovered(term uint64, doubt recovery.Doubt)
+	// RecoveredUncleanly follows a Recovery whose doubt no operator's word had ended beforehand. That includes a log's very first.
 	// Lives is as in recovery.History.
-	Found(term uint64, doubt recovery.Doubt, lives []uint64)
+	RecoveredUncleanly(term uint64, doubt recovery.Doubt, lives []uint64)
 	// Expect is shown each command as it enters the log, and may start to fetch what it will need.
 	Expect(store disk.Store, command []byte)
 	// ExpectEntry does the same for the preamble of the entry that is next to be applied, inside Await.
@@ -158,8 +158,8 @@ type Config struct {
 	AgreesOnMap bool
 	// Registry is nil for a strong log.
 	Registry Registry
-	// SeenFounding is nil for a regional log. It returns what recovery.Answer has under that name.
-	SeenFounding func() uint64
+	// SeenUncleanTerm is nil for a regional log. It returns what recovery.Answer has under that name.
+	SeenUncleanTerm func() uint64
 	// Backlog, if not nil, returns how many of the machine's bytes are kept only until others have them.
 	Backlog func() uint64
 	// VotesInStrongLog says whether a machine has a vote in the shard's strong log. It is nil for that log itself.
@@ -256,7 +256,7 @@ type member struct {
 	startedAt time.Duration
 	standing  standing
 	rejoin    rejoin
-	bootstrap bootstrap
+	attempt   attempt
 	census    census
 	// readingFor is the newcomers for which entries are on their way from the disk.
 	readingFor []topology.NodeID
@@ -494,11 +494,11 @@ func (g *Group) Tick() {
 	}
 	g.kept.save() // in case the version has risen
 	g.member.inSync.tick(g)
-	g.yieldToFounding()
+	g.yieldToUncleanRecovery()
 	g.registerHosts()
 	g.tickRejoin()
 	g.diskCheck.tick()
-	g.tickBootstrap()
+	g.tickRecovery()
 	g.tickRoom()
 	g.tickDownload()
 	g.tickWeighing()

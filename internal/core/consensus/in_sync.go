@@ -216,7 +216,7 @@ func (s *inSync) asking(g *Group) bool {
 	return slices.ContainsFunc(s.wanted, func(voter uint64) bool { return slices.Contains(unexcused, voter) })
 }
 
-// excuseAbsent spares a bootstrap the register, which may be out of reach. It waits for a majority that is sound,
+// excuseAbsent spares a recovery the register, which may be out of reach. It waits for a majority that is sound,
 // since any fewer may yet need the absent member to go on alone.
 func (s *inSync) excuseAbsent(g *Group, poll recovery.Poll) {
 	set, sound := loggedInSync(g), poll.Sound()

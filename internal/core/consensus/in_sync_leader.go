@@ -15,7 +15,7 @@ const (
 	longestReadmission  = time.Second
 	// registerPatience outlasts an election in the strong log.
 	registerPatience = 1500 * time.Millisecond
-	// excusalPatience is how long a leader asks in vain before it has the log bootstrapped.
+	// excusalPatience is how long a leader asks in vain before it has the log recovered.
 	excusalPatience = time.Second
 )
 
@@ -82,7 +82,7 @@ func (l *inSyncLeader) propose(g *Group, set recovery.InSync) {
 	g.logger.Info("changing the in-sync set", "members", names)
 }
 
-// giveUp ends a wait for arbiters that have all gone, or that have granted a member's claim. The others are then bootstrapped,
+// giveUp ends a wait for arbiters that have all gone, or that have granted a member's claim. The others are then recovered,
 // which the register orders against that member's going on alone.
 func (l *inSyncLeader) giveUp(g *Group) {
 	switch {

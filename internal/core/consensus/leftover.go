@@ -15,18 +15,19 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// Leftover is a copy of a log on a machine that the map does not give it to. That map may be of a history which was given up,
-// so the copy is kept until a leader of the log releases it, and is meanwhile offered to any founding (census.go). It never changes.
+// Leftover is a copy of a log on a machine that the map does not give it to. That map may be of a history which was
+// given up, so the copy is kept until a leader of the log dismisses it, and is meanwhile offered to any unclean recovery
+// (census.go). It never changes.
 type Leftover struct {
 	host    *Host
 	address peers.Address
-	// stored is opened only to be read. It is nil if the copy is too damaged to be of use to a founding, or is unopened.
+	// stored is opened only to be read. It is nil if the copy is too damaged to be of use to an unclean recovery, or is unopened.
 	stored *Group
 	// unopened means that nobody has yet asked for a copy which this process has just written. Hardly anybody ever does.
 	unopened bool
 	copy     recovery.Copy
 
-	release recovery.Release
+	disposal recovery.Disposal
 	// asides is how many copies of the stores had been begun when this one last changed.
 	asides  int
 	probeAt time.Duration
@@ -59,7 +60,7 @@ func (s *Leftover) open() error {
 	case err != nil || stored.damage.lostState:
 		s.host.Logger.Warn("a copy that has moved away is damaged, and will be set aside", "shard", s.address.Shard, "error", err)
 	case stored.log.Last() == raftlog.Genesis:
-		s.release = recovery.Erase
+		s.disposal = recovery.Erase
 	default:
 		s.stored, s.copy = stored, recovery.Copy{Last: stored.log.Last(), History: stored.loggedHistory()}
 		stored.snapshots.Freeze = s.freeze
@@ -96,13 +97,13 @@ func (s *Leftover) freeze(ready func(transfer.Frozen)) {
 	ready(frozenGeneration(g.State.Freeze(), space, row))
 }
 
-// Tick asks the log's members, until one of them releases the copy.
+// Tick asks the log's members, until one of them dismisses the copy.
 func (s *Leftover) Tick(members []topology.NodeID) {
 	const probeEvery = 200 * time.Millisecond
 	if s.stored != nil {
 		s.stored.snapshots.Tick()
 	}
-	if now := s.host.Clock.Elapsed(); s.release == recovery.Keep && now >= s.probeAt {
+	if now := s.host.Clock.Elapsed(); s.disposal == recovery.Keep && now >= s.probeAt {
 		s.probeAt = now + probeEvery
 		for _, member := range members {
 			s.host.sendAt(s.address, member, probeMessage, nil)
@@ -113,12 +114,12 @@ func (s *Leftover) Tick(members []topology.NodeID) {
 // Copy describes the leftover.
 func (s *Leftover) Copy() recovery.Copy { return s.copy }
 
-// Released reports whether a leader has let the copy go.
-func (s *Leftover) Released() bool { return s.release != recovery.Keep }
+// Dismissed reports whether a leader has let the copy go.
+func (s *Leftover) Dismissed() bool { return s.disposal != recovery.Keep }
 
-// Erasable reports whether a copy that was released may now be erased. If it must first be set aside, it has that done.
+// Erasable reports whether a copy that was dismissed may now be erased. If it must first be set aside, it has that done.
 func (s *Leftover) Erasable() bool {
-	return s.release == recovery.Erase || s.release == recovery.SetAside && s.host.SetAsideAfter(s.asides)
+	return s.disposal == recovery.Erase || s.disposal == recovery.SetAside && s.host.SetAsideAfter(s.asides)
 }
 
 // Receive handles a message for the log.
@@ -140,12 +141,12 @@ func (s *Leftover) Receive(from topology.NodeID, body []byte) error {
 }
 
 func (s *Leftover) onAnswer(_ topology.NodeID, a recovery.Answer) {
-	if s.release == recovery.Keep {
-		s.release = a.Releases(s.host.Peers.Self(), s.copy)
+	if s.disposal == recovery.Keep {
+		s.disposal = a.DisposalOf(s.host.Peers.Self(), s.copy)
 	}
 }
 
-// onFetch sends entries up to the log's very end, since a bootstrap treats all of the best log as committed.
+// onFetch sends entries up to the log's very end, since a recovery treats all of the best log as committed.
 func (s *Leftover) onFetch(from topology.NodeID, f fetch) {
 	s.stored.send(from, leftoverEntriesMessage, s.stored.entriesFor(f, s.copy.Last).encode)
 }

@@ -44,10 +44,10 @@ type onlooker struct {
 	outlook Outlook
 }
 
-func (o onlooker) Begin(term uint64, preamble []byte)   { o.outlook.Begin(term, preamble) }
-func (o onlooker) Apply(command []byte) error           { return o.outlook.Apply(command) }
-func (onlooker) Touch([]byte)                           {}
-func (onlooker) Touched()                               {}
-func (onlooker) UseVersion(version.Number)              {}
-func (onlooker) Bootstrap(uint64, recovery.Doubt)       {}
-func (onlooker) Found(uint64, recovery.Doubt, []uint64) {}
+func (o onlooker) Begin(term uint64, preamble []byte)                { o.outlook.Begin(term, preamble) }
+func (o onlooker) Apply(command []byte) error                        { return o.outlook.Apply(command) }
+func (onlooker) Touch([]byte)                                        {}
+func (onlooker) Touched()                                            {}
+func (onlooker) UseVersion(version.Number)                           {}
+func (onlooker) Recovered(uint64, recovery.Doubt)                    {}
+func (onlooker) RecoveredUncleanly(uint64, recovery.Doubt, []uint64) {}

@@ -20,7 +20,7 @@ type memento struct {
 	// stored is how far the log must reach to be proven, which is normally how far it is durable.
 	// It is zero until the machine has voted since it last lost power.
 	stored raftlog.Point
-	// promised is the term of the latest bootstrap that the machine has promised.
+	// promised is the term of the latest recovery that the machine has promised.
 	promised uint64
 	// mapVersion is that of the latest placement which the machine has acted on.
 	mapVersion uint64
@@ -165,14 +165,14 @@ func (g *Group) noteMap(version uint64) {
 	g.saveMemento()
 }
 
-// promised returns the term of the latest bootstrap that this machine is known to have promised.
+// promised returns the term of the latest recovery that this machine is known to have promised.
 func (g *Group) promised() uint64 { return max(g.log.Promised(), g.memento.promised) }
 
-// promiseTerm binds this machine to take part in no bootstrap with an earlier term.
+// promiseTerm binds this machine to take part in no recovery with an earlier term.
 func (g *Group) promiseTerm(term uint64, proposer topology.NodeID, lives []uint64) {
 	g.noteProposer(recovery.VoterOn(lives, proposer))
 	g.memento.promised = term
-	// If the right disk came back, its log could show a vacant slot that this bootstrap has filled.
+	// If the right disk came back, its log could show a vacant slot that this recovery has filled.
 	if g.disk == recovery.Behind && g.memento.stored != (raftlog.Point{}) {
 		g.memento.stored = raftlog.Point{Term: term}
 	}
@@ -186,7 +186,7 @@ func (g *Group) promiseTerm(term uint64, proposer topology.NodeID, lives []uint6
 }
 
 // noteProposer comes before a promise to the machine with this life. The list starts afresh if the log
-// has passed all that it speaks of, or if it is full. To forget it can only make a bootstrap wait.
+// has passed all that it speaks of, or if it is full. To forget it can only make a recovery wait.
 func (g *Group) noteProposer(life uint64) {
 	m, listed := &g.memento, g.promisedTo()
 	if g.promised() <= g.applied.Term || len(listed) == len(m.promisedTo) && !slices.Contains(listed, life) {

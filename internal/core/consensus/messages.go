@@ -245,7 +245,7 @@ func decodeWelcome(r *wire.Reader) welcome {
 	return m
 }
 
-// prepare asks a member to promise a bootstrap's term, if its ID and its log are as it answered.
+// prepare asks a member to promise a recovery's term, if its ID and its log are as it answered.
 type prepare struct {
 	term, id, appends uint64
 	fills             bool     // it would leave no slot vacant
@@ -268,7 +268,7 @@ func decodePrepare(r *wire.Reader) prepare {
 	return prepare{r.Fixed(), r.Fixed(), r.Uint(), r.Bool(), r.Bool(), r.Bool(), recovery.DecodeIDs(r)}
 }
 
-// registration asks a member to enter a founding in the register. Its answers to probes show the outcome.
+// registration asks a member to enter an unclean recovery in the register. Its answers to probes show the outcome.
 type registration struct {
 	after uint64
 	next  recovery.Register
@@ -286,7 +286,7 @@ func decodeRegistration(r *wire.Reader) registration {
 // promise answers a prepare with the member's new ID, or with zero to refuse.
 type promise struct {
 	term, id uint64
-	// quiet is how long it is since the member heard any that the bootstrap leaves out.
+	// quiet is how long it is since the member heard any that the recovery leaves out.
 	quiet time.Duration
 }
 

@@ -15,15 +15,15 @@ import (
 // Placement is where a group should be. It moves in four steps:
 //
 //  1. The map gives a newcomer a seat, and lists the seat's holder as leaving.
-//     Both are in the roster, so a bootstrap counts on both.
+//     Both are in the roster, so a recovery counts on both.
 //  2. The newcomer copies a member's state, while the group is still at full strength.
 //  3. It joins as after a restart, but in the leaver's place. The leader allows
-//     that once a majority has the map, so a bootstrap by an older roster would
+//     that once a majority has the map, so a recovery by an older roster would
 //     need a majority of disks to have gone back.
 //  4. The leader commits that the group is placed. No leader with an older map
 //     moves a vote after that, so the next map can forget the leaver.
 //
-// The leaver's copy is then a Leftover, until the leader releases it.
+// The leaver's copy is then a Leftover, until the leader dismisses it.
 type Placement struct {
 	// Roster lists the machines that may hold the group's voters. The first Seats
 	// of them should, the preferred leader first. The rest are leaving.
@@ -47,7 +47,7 @@ func (p *Placement) moving() bool { return len(p.Roster) > p.Seats }
 func (g *Group) Place(placement Placement) {
 	if placement.Version != g.config.Version && g.member != nil {
 		g.movingSince = g.Clock.Elapsed()
-		g.member.appends++ // spoils any bootstrap that was begun on the old roster
+		g.member.appends++ // spoils any recovery that was begun on the old roster
 		clear(g.member.rejoin.answers)
 		g.member.census = census{}
 		g.noteMap(placement.Version)
@@ -67,7 +67,7 @@ func (g *Group) replacesAbsent() bool {
 func (g *Group) Leaving() bool { return !g.config.seated(g.self) }
 
 // Placed reports whether the group has no more need of those leaving, and this member has seen so.
-// A bootstrap can give a leaver a vote after the move was confirmed.
+// A recovery can give a leaver a vote after the move was confirmed.
 func (g *Group) Placed() bool {
 	return g.placedBy >= g.config.Version && g.CaughtUp() && !g.leaverVotes()
 }

@@ -35,7 +35,7 @@ const (
 // The first byte of an ordinary entry. Raft's own are empty.
 const (
 	commandsEntry byte = iota + 1
-	bootstrapEntry
+	recoveryEntry
 	placedEntry
 	pieceEntry
 	lastPieceEntry
@@ -241,7 +241,7 @@ func (g *Group) drain(applying bool) {
 		m.progress.announced = m.progress.commit
 	}
 	g.checkProgress()
-	g.releaseReads()
+	g.finishReads()
 }
 
 // persist writes entries, and releases the acknowledgements that wait for them.

@@ -122,10 +122,10 @@ func (r *round) note(end logEnd) {
 	}
 }
 
-// releaseReads ends the rounds in which the machine has caught up with a majority.
-func (g *Group) releaseReads() {
+// finishReads ends the rounds in which the machine has caught up with a majority.
+func (g *Group) finishReads() {
 	r := &g.reads
-	if !g.CaughtUp() { // a bootstrap's proposer applies entries that may yet be dropped
+	if !g.CaughtUp() { // a recovery's proposer applies entries that may yet be dropped
 		return
 	}
 	for len(r.rounds) > 0 && g.hasPassed(r.rounds[0]) && !g.member.inSync.holdsRead(g, r.rounds[0]) {

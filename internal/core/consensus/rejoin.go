@@ -36,13 +36,13 @@ type rejoin struct {
 	firstTarget raftlog.Point
 	// pagedAt is when fetched last moved on, and pageTook how long that was after the time before.
 	pagedAt, pageTook time.Duration
-	// undecidedAt is when it was last not this member's turn to bootstrap the group.
+	// undecidedAt is when it was last not this member's turn to recover the group.
 	undecidedAt time.Duration
 	// reconsiderAt is when it next works out whether its turn has come.
 	reconsiderAt time.Duration
 	// since is a point in the log at which this ID was a voter.
 	since raftlog.Point
-	// foreseen is what the slow participants in this member's bootstrap would ask it for.
+	// foreseen is what the slow participants in this member's recovery would ask it for.
 	foreseen []fetch
 	// copied means that this ID has installed a snapshot before it had a vote.
 	copied bool
@@ -98,7 +98,7 @@ func (g *Group) answer() recovery.Answer {
 	a := recovery.Answer{
 		ID: m.id, Appends: m.appends, Promised: g.promised(), MapVersion: g.config.Version,
 		Last: g.log.Last(), Applied: g.applied, Leads: m.leader == g.self, Led: m.leader != topology.Nobody,
-		Disk: g.ownDisk(), Damaged: g.damaged(), Trusted: g.Trusted(), Lapsed: !g.upToDate, Copying: g.copying() || g.stranded, Logged: g.loggedVoters(),
+		Disk: g.ownDisk(), Damaged: g.damaged(), Trusted: g.Trusted(), Interrupted: !g.upToDate, Copying: g.copying() || g.stranded, Logged: g.loggedVoters(),
 	}
 	a.Life, a.History, a.PromisedWith = g.memento.life, g.loggedHistory(), g.promisedWith()
 	a.Host = g.HostID
@@ -107,8 +107,8 @@ func (g *Group) answer() recovery.Answer {
 	a.MustWrite = g.kept.mayOutlastReboot()
 	a.Register, a.Registers = g.register()
 	a.Registers = a.Registers && g.registersForOthers()
-	if g.config.SeenFounding != nil {
-		a.SeenFounding = g.config.SeenFounding()
+	if g.config.SeenUncleanTerm != nil {
+		a.SeenUncleanTerm = g.config.SeenUncleanTerm()
 	}
 	a.RivalAt = g.rivalAt()
 	a.PromisedTo, a.UnlistedThrough = g.promisedTo(), g.memento.unlistedThrough
@@ -132,8 +132,8 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 	m.rejoin.answers[from] = a
 	switch {
 	case m.raft != nil:
-		// A history that was founded in ignorance of this one may have the lower terms, and then only its leader shows that it has replaced it.
-		if a.Omits(m.id, m.rejoin.since) || a.Leads && !a.Running.Lists(m.id) && !slices.Contains(g.loggedHistory().Foundings, a.History.Founding()) {
+		// A history that was begun in ignorance of this one may have the lower terms, and then only its leader shows that it has replaced it.
+		if a.Omits(m.id, m.rejoin.since) || a.Leads && !a.Running.Lists(m.id) && !slices.Contains(g.loggedHistory().UncleanTerms, a.History.UncleanTerm()) {
 			g.logger.Info("this member's ID was removed; taking a new one")
 			g.takeNewID()
 		}
@@ -215,7 +215,7 @@ func (g *Group) swapVoters() {
 			}
 		}
 	}
-	// A change that cannot commit would only hide, from a bootstrap, which voters the group has.
+	// A change that cannot commit would only hide, from a recovery, which voters the group has.
 	remains := func(id uint64) bool { return !restarted[id] && !recovery.IsVacant(id) }
 	switch {
 	case len(changes) == 0 || !g.majorityOfVoters(remains):

@@ -39,7 +39,7 @@ func (p Replayer) Apply(entry *raftpb.Entry) {
 	}
 	g.moveTo(pointOf(entry))
 	if entry.GetType() == raftpb.EntryNormal && !changesInSync(entry) {
-		_, doubt, history := decodeBootstrap(wire.NewReader(entry.Data[1:]))
-		g.bootstrapMachine(doubt, history)
+		_, doubt, history := decodeRecovery(wire.NewReader(entry.Data[1:]))
+		g.reportRecovery(doubt, history)
 	}
 }

@@ -118,7 +118,8 @@ func (g *Group) latestAnswer() (latest recovery.Answer) {
 	return latest
 }
 
-// lags reports whether this member would need room to catch up with another. Every restart and bootstrap leaves it a few entries short, which take none.
+// lags reports whether this member would need room to catch up with another. Every restart and recovery leaves it a few
+// entries short, which take none.
 func (g *Group) lags(a recovery.Answer) bool {
 	last := g.log.Last()
 	return last.Before(a.Applied) && last.Index < a.Near && !g.Current()

@@ -48,8 +48,8 @@ func (s *Saved) AnyMember() topology.NodeID {
 	for entry := range s.entries() {
 		r := wire.NewReader(entry.Data)
 		_, kind := openEntry(r)
-		if entry.GetType() == raftpb.EntryNormal && r.Err() == nil && kind == bootstrapEntry {
-			voters, _, _ := decodeBootstrap(r)
+		if entry.GetType() == raftpb.EntryNormal && r.Err() == nil && kind == recoveryEntry {
+			voters, _, _ := decodeRecovery(r)
 			return earliestMachine(voters.Incoming)
 		}
 	}

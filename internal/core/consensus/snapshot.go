@@ -67,7 +67,7 @@ func frozenGeneration(view disk.View, generation disk.Space, mark []byte) transf
 
 // onPageRequest lets a leader outlast a short copy by a voter that its slow quorum may need. That voter is silent while it copies,
 // and to step down would cost a slow election, which is two round trips. The leader waits for one, and only once in a term:
-// beside a long copy it must step down, so that a bootstrap can give a newcomer the vote.
+// beside a long copy it must step down, so that a recovery can give a newcomer the vote.
 func (g *Group) onPageRequest(from topology.NodeID, request transfer.Request) {
 	l := &g.member.leading
 	if g.member.leader == g.self && !l.awaitedCopy && g.voterOn(from) != 0 && g.slowQuorumTrip() > 0 {

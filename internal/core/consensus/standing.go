@@ -8,14 +8,15 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// A founding that gives up a struck machine's copy cannot know what times that copy has closed, and new writes may be stamped
-// within them. If the machine still runs, its copy would seem to cover their tokens. So a member relies on what it
-// has closed only while it has standing, which is a lease.
+// An unclean recovery that gives up a struck machine's copy cannot know what times that copy has closed, and new writes
+// may be stamped within them. If the machine still runs, its copy would seem to cover their tokens. So a member relies
+// on what it has closed only while it has standing, which is a lease.
 //
 // A linearizable read renews the lease, for StandingLasts from when it began. The read needs an answer from a majority
-// of the voters, and so from one that must promise any such founding, or that is said to be powered off: a strike leaves out no majority
-// that may be running. A promise takes a new ID, which ends such answers. The founding then waits until strikeWait
-// after the last that there can have been. That rests on no clock's reading, but on no monotonic clock running a sixth slower than another.
+// of the voters, and so from one that must promise any such unclean recovery, or that is said to be powered off: a
+// strike leaves out no majority that may be running. A promise takes a new ID, which ends such answers. The unclean
+// recovery then waits until strikeWait after the last that there can have been. That rests on no clock's reading, but
+// on no monotonic clock running a sixth slower than another.
 const (
 	StandingLasts = 5 * time.Second
 	strikeWait    = 6 * time.Second
@@ -27,7 +28,7 @@ type standing struct {
 	renewedIn time.Duration // the period of renewEvery in which the latest read began, counted from one
 }
 
-// StandingUntil returns the time before which the group cannot have been founded again without this member's copy.
+// StandingUntil returns the time before which the group cannot have been recovered uncleanly without this member's copy.
 func (g *Group) StandingUntil() time.Duration { return g.member.standing.until }
 
 // KeepStanding must be called at every tick for as long as standing is wanted.
@@ -52,7 +53,8 @@ func (g *Group) quietBesides(lives []uint64) time.Duration {
 	})...)
 }
 
-// lastHeardOf returns the latest time at which this machine, or one that is powered off, can have answered a member that a bootstrap leaves out.
+// lastHeardOf returns the latest time at which this machine, or one that is powered off, can have answered a member
+// that a recovery leaves out.
 func (g *Group) lastHeardOf(decision recovery.Decision) time.Duration {
 	for _, machine := range decision.GivenUp {
 		if g.PoweredOff[machine] {
@@ -62,9 +64,9 @@ func (g *Group) lastHeardOf(decision recovery.Decision) time.Duration {
 	return g.Clock.Elapsed() - g.quietBesides(decision.Lives())
 }
 
-// awaitsStruck reports, of a bootstrap that all have promised, whether a machine that it gives up may still have standing.
+// awaitsStruck reports, of a recovery that all have promised, whether a machine that it gives up may still have standing.
 func (g *Group) awaitsStruck() bool {
-	b := &g.member.bootstrap
+	b := &g.member.attempt
 	mayRun := func(struck topology.NodeID) bool { return !g.PoweredOff[struck] }
 	return slices.ContainsFunc(b.decision.GivenUp, mayRun) && g.Clock.Since(b.heardAt) < strikeWait
 }

@@ -157,7 +157,7 @@ func (g *Group) Propose() {
 }
 
 func (g *Group) mayPropose() bool {
-	// A hung leader sends nothing. Entries that only it had would make a bootstrap wait for its disk.
+	// A hung leader sends nothing. Entries that only it had would make a recovery wait for its disk.
 	if g.Peers.Hung(g.self) {
 		return false
 	}

@@ -28,7 +28,7 @@ func (g *Group) majorityOfVoters(agrees func(id uint64) bool) bool {
 
 // changesVoters reports whether an entry changes who must have the later ones.
 func changesVoters(entry *raftpb.Entry) bool {
-	return entry.GetType() == raftpb.EntryConfChangeV2 || len(entry.Data) > 0 && entry.Data[0] == bootstrapEntry || changesInSync(entry)
+	return entry.GetType() == raftpb.EntryConfChangeV2 || len(entry.Data) > 0 && entry.Data[0] == recoveryEntry || changesInSync(entry)
 }
 
 // findChanges looks through the entries that the last process left unapplied.
@@ -85,7 +85,7 @@ func (g *Group) loggedHistory() recovery.History {
 		} else if changesInSync(entry) {
 			history.InSync = inSyncOf(entry)
 		} else {
-			_, _, history = decodeBootstrap(wire.NewReader(entry.Data[1:]))
+			_, _, history = decodeRecovery(wire.NewReader(entry.Data[1:]))
 		}
 	}
 	return history

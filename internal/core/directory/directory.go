@@ -61,7 +61,7 @@ type Register interface {
 	AgreedMap() (version uint64, encoded []byte)
 	// OfferMap has a map agreed if none has been that is later than the one it was made from.
 	OfferMap(from, version uint64, encoded []byte, deadline time.Duration, done func(agreed bool))
-	// Doubted returns the term of the log's last bootstrap that may have lost entries, and whether it had none then.
+	// Doubted returns the term of the log's last recovery that may have lost entries, and whether it had none then.
 	Doubted() (term uint64, wasEmpty bool)
 	LeadsStrongLog() bool
 }

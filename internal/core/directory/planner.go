@@ -124,7 +124,7 @@ func (d *Directory) Change(change placement.Change, done func(error)) {
 // numberPast skips at random, so that this history and one that it cannot see do not give one number to two maps.
 func (d *Directory) numberPast(version uint64) uint64 { return version + 1 + d.Random.Uint64N(1<<32) }
 
-// renumber has the present map agreed again after a bootstrap that may have lost later ones, and when a rival is heard of.
+// renumber has the present map agreed again after a recovery that may have lost later ones, and when a rival is heard of.
 // In the first case a node that is heard with a later map is believed: its disk has not gone back, and that map's moves may have been made.
 // A new cluster cannot be told from one whose log had only empty disks, and its founding map is left as it is.
 func (d *Directory) renumber(register Register) (needed bool) {

@@ -307,7 +307,7 @@ func TestReplies(t *testing.T) {
 	}
 }
 
-func TestAFullCartRefusesToGrowUntilItShrinks(t *testing.T) {
+func TestAFullHashRefusesToGrowUntilItShrinks(t *testing.T) {
 	record, by := newRecord(), cell.Author{}
 	do := func(text string) string { by.Stamp++; return run(t, record, by, text) }
 	large, reply := strings.Repeat("x", command.MaxValueBytes), "1"

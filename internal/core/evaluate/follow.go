@@ -46,7 +46,7 @@ var (
 // stretch is the positions from first to last.
 type stretch struct{ first, last uint64 }
 
-// scan is one call's view of a thread.
+// scan is one call's view of a Redis stream.
 type scan struct {
 	trails   *table.Trails
 	restored table.Restored
@@ -104,12 +104,12 @@ func (s *scan) appendStretches(stretches []stretch) []stretch {
 }
 
 // Follow is Read for XFOLLOW. The history must be that of the copy that has the record, as of the same moment.
-func Follow(buffer []byte, record *table.Record, c *command.Command, history *History) []byte {
+func Follow(buffer []byte, record *table.Record, c *command.Command, history *KnownStreams) []byte {
 	record = shown(record)
 	if !c.Operation.Accepts(heldType(record)) {
 		return replyWrongType
 	}
-	if record.HiddenElements() > 0 && record.Live(keytype.Thread) == 0 {
+	if record.HiddenElements() > 0 && record.Live(keytype.RedisStream) == 0 {
 		record = new(table.Record)
 	}
 	cursor, ok := command.ParseFollowCursor(c.Arguments[0], c.Key)
@@ -181,7 +181,7 @@ func (s *scan) newEntries(record *table.Record, most int64) (entries []cell.Part
 }
 
 // advance moves the positions past what has been given. Seen is the key's vector.
-func (s *scan) advance(stoppedAt uint64, history *History, seen hlc.Vector) {
+func (s *scan) advance(stoppedAt uint64, history *KnownStreams, seen hlc.Vector) {
 	amongRestored := stoppedAt <= s.restored.Last
 	for origin, trail := range s.trails {
 		position := &s.cursor.Positions[origin]
@@ -202,7 +202,7 @@ func (s *scan) advance(stoppedAt uint64, history *History, seen hlc.Vector) {
 }
 
 func followCost(record *table.Record, c *command.Command) time.Duration {
-	whole, length := ScanCost(record), record.Live(keytype.Thread)
+	whole, length := ScanCost(record), record.Live(keytype.RedisStream)
 	if whole < Negligible || !record.KnowsTrails() {
 		return whole
 	}

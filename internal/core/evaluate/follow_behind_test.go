@@ -15,7 +15,7 @@ func TestANodeWhoseLagHasJustEndedGivesNoRemovedEntryAfterALaterOne(t *testing.T
 	const earlier, later = hlc.Timestamp(10e6), hlc.Timestamp(30e6)
 	p := newKeyPlay(t, keyKind{}, version.Newest)
 	addAndFollow := func(by cell.Author, text, cursor string) string {
-		record, history := p.copies[by.Origin], evaluate.History{Detailed: true}
+		record, history := p.copies[by.Origin], evaluate.KnownStreams{Detailed: true}
 		parts, _ := p.writer.Write(record, p.parse("XADD k * text "+text), by)
 		record.Merge(parts, hlc.Vector{by.Stamp})
 		for region := range history.Streams {

@@ -20,8 +20,8 @@ import (
 //  4. A cursor that does not hold gets LOSTPLACE. Nothing says which entries the lost writes had removed.
 //  5. A stale copy may itself have been given up, so it answers BEHIND instead.
 
-// History is what a copy knows of the regions' streams.
-type History struct {
+// KnownStreams is what a copy knows of the regions' streams.
+type KnownStreams struct {
 	Streams [hlc.Regions]StreamHistory
 	// Strays counts the writes that their regions lost, and that came back by way of a table.
 	Strays int64
@@ -52,7 +52,7 @@ func (s *StreamHistory) tagAt(index int, cursor *command.FollowCursor) command.E
 }
 
 // find returns how much was kept of a cursor's epoch. The zero tag is for restored entries, which are of no epoch.
-func (h *History) find(cursor *command.FollowCursor, region int) (kept hlc.Timestamp, known bool) {
+func (h *KnownStreams) find(cursor *command.FollowCursor, region int) (kept hlc.Timestamp, known bool) {
 	stream, tag := &h.Streams[region], cursor.Epochs[region]
 	if tag == (command.EpochTag{}) {
 		return hlc.Never, true
@@ -66,7 +66,7 @@ func (h *History) find(cursor *command.FollowCursor, region int) (kept hlc.Times
 }
 
 // place reports whether a cursor holds, and if so makes it detailed where that can be. Seen is the vector of its key.
-func (h *History) place(cursor *command.FollowCursor, seen hlc.Vector) bool {
+func (h *KnownStreams) place(cursor *command.FollowCursor, seen hlc.Vector) bool {
 	allKnown := true
 	for region, reach := range cursor.Reach {
 		stream := &h.Streams[region]
@@ -91,7 +91,7 @@ func (h *History) place(cursor *command.FollowCursor, seen hlc.Vector) bool {
 }
 
 // lagsBehind reports whether a cursor rests on writes that the copy may lack. Seen is the vector of its key.
-func (h *History) lagsBehind(cursor *command.FollowCursor, seen hlc.Vector) bool {
+func (h *KnownStreams) lagsBehind(cursor *command.FollowCursor, seen hlc.Vector) bool {
 	for region, reach := range cursor.Reach {
 		if reach > max(h.Streams[region].Shown, seen[region]) {
 			return true
@@ -102,7 +102,7 @@ func (h *History) lagsBehind(cursor *command.FollowCursor, seen hlc.Vector) bool
 
 // noteIn records that a cursor which has been placed now rests on the writes in a vector too.
 // It has been given every entry that the copy has up to a position.
-func (h *History) noteIn(cursor *command.FollowCursor, seen hlc.Vector, givenThrough uint64) {
+func (h *KnownStreams) noteIn(cursor *command.FollowCursor, seen hlc.Vector, givenThrough uint64) {
 	cursor.Strays = byte(h.Strays)
 	before := cursor.Reach
 	for region := range before {
@@ -123,7 +123,7 @@ func (h *History) noteIn(cursor *command.FollowCursor, seen hlc.Vector, givenThr
 // gather raises a cursor's times towards each other, if its text can then hold them. None is raised beyond what the copy
 // shows of its stream, so no entry is passed, and only a recovery that loses part of a log can end an epoch short of it.
 // Rounding is worse, since it can take a reach into the future.
-func (h *History) gather(cursor *command.FollowCursor, givenThrough uint64) {
+func (h *KnownStreams) gather(cursor *command.FollowCursor, givenThrough uint64) {
 	gathered, latest := *cursor, cursor.Reach.Latest()
 	for region, reach := range cursor.Reach {
 		if _, known := h.find(cursor, region); known && reach > 0 {
@@ -141,7 +141,7 @@ func (h *History) gather(cursor *command.FollowCursor, givenThrough uint64) {
 const recentEpochs = 16
 
 // tag names the first recent epoch that was kept as far as the cursor reaches.
-func (h *History) tag(cursor *command.FollowCursor, region int) {
+func (h *KnownStreams) tag(cursor *command.FollowCursor, region int) {
 	stream := &h.Streams[region]
 	if index := slices.IndexFunc(stream.Epochs, func(e Epoch) bool { return e.Kept >= cursor.Reach[region] }); index >= 0 {
 		cursor.Epochs[region] = stream.tagAt(max(index, len(stream.Epochs)-recentEpochs), cursor)

@@ -34,7 +34,7 @@ func (s *scan) skippedEntryShows(record *table.Record) (shows bool) {
 }
 
 // noteSkipped must come before the positions move up to where the scan stopped.
-func (s *scan) noteSkipped(record *table.Record, stoppedAt uint64, history *History) {
+func (s *scan) noteSkipped(record *table.Record, stoppedAt uint64, history *KnownStreams) {
 	if record.HiddenElements() == 0 {
 		if s.hasHadSkipped(record.Vector(), history) {
 			s.cursor.Skipped = command.SkippedEntries{}
@@ -66,6 +66,6 @@ func (s *scan) noteSkipped(record *table.Record, stoppedAt uint64, history *Hist
 }
 
 // hasHadSkipped reports whether this copy has had the entries that the cursor skipped. Seen is the key's vector.
-func (s *scan) hasHadSkipped(seen hlc.Vector, history *History) bool {
+func (s *scan) hasHadSkipped(seen hlc.Vector, history *KnownStreams) bool {
 	return *s.trails != (table.Trails{}) && !history.Stale && !history.lagsBehind(&s.cursor, seen)
 }

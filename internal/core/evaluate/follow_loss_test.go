@@ -14,9 +14,9 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
-// newCopy returns a thread whose streams are all in one epoch.
-func newCopy(t testing.TB, logVersion version.Number, epoch hlc.Timestamp) *thread {
-	k := newThread(t, logVersion)
+// newCopy returns a Redis stream whose origins are all in one epoch.
+func newCopy(t testing.TB, logVersion version.Number, epoch hlc.Timestamp) *redisStream {
+	k := newRedisStream(t, logVersion)
 	k.history.Detailed = logVersion >= version.Fourth
 	for region := range k.history.Streams {
 		k.history.Streams[region].Epochs = []evaluate.Epoch{{}, {Name: epoch, Kept: hlc.Never}}
@@ -25,19 +25,19 @@ func newCopy(t testing.TB, logVersion version.Number, epoch hlc.Timestamp) *thre
 }
 
 // show merges a write that a region's stream has at a time.
-func (k *thread) show(region int, stamp hlc.Timestamp, parts ...cell.Part) {
+func (k *redisStream) show(region int, stamp hlc.Timestamp, parts ...cell.Part) {
 	var vector hlc.Vector
 	vector[region], k.history.Streams[region].Shown = stamp, stamp
 	k.record().Merge(parts, vector)
 }
 
-func (k *thread) add(region int) cell.Part {
+func (k *redisStream) add(region int) cell.Part {
 	entry := k.entry(cell.Origin(region))
 	k.show(region, k.clock, entry)
 	return entry
 }
 
-func (k *thread) recover(region int) {
+func (k *redisStream) recover(region int) {
 	k.clock++
 	stream := &k.history.Streams[region]
 	stream.Epochs[len(stream.Epochs)-1].Kept = stream.Shown
@@ -45,7 +45,7 @@ func (k *thread) recover(region int) {
 }
 
 // restore imports entries in the first region, as one write.
-func (k *thread) restore(entries []cell.Part) {
+func (k *redisStream) restore(entries []cell.Part) {
 	k.clock += 300
 	var parts []cell.Part
 	for _, entry := range entries {
@@ -54,7 +54,7 @@ func (k *thread) restore(entries []cell.Part) {
 	k.show(0, k.clock, parts...)
 }
 
-func (k *thread) drain(cursor *string, count int) (all []string) {
+func (k *redisStream) drain(cursor *string, count int) (all []string) {
 	for range 1000 {
 		got := k.follow(cursor, fmt.Sprint(" COUNT ", count))
 		if len(got) == 0 {
@@ -66,7 +66,7 @@ func (k *thread) drain(cursor *string, count int) (all []string) {
 	return nil
 }
 
-func (k *thread) expectAll(got []string) {
+func (k *redisStream) expectAll(got []string) {
 	k.Helper()
 	if want := idsIn(k.read("XRANGE k - +")); !slices.Equal(got, want) {
 		k.Fatalf("got %v, want %v", got, want)
@@ -76,7 +76,7 @@ func (k *thread) expectAll(got []string) {
 func TestACursorIsRefusedOnceAfterALoss(t *testing.T) {
 	for _, logVersion := range []version.Number{version.Third, version.Fourth} {
 		struck, behind, recovered := newCopy(t, logVersion, 1), newCopy(t, logVersion, 1), newCopy(t, logVersion, 1)
-		for _, k := range []*thread{struck, behind, recovered} {
+		for _, k := range []*redisStream{struck, behind, recovered} {
 			k.add(0)
 		}
 		struck.clock += 2e6
@@ -108,7 +108,7 @@ func TestACursorIsRefusedOnceAfterALoss(t *testing.T) {
 	}
 }
 
-// COUNT stops the follower before the removal's place in its stream, but after the removed entry's in the thread.
+// COUNT stops the follower before the removal's place in its stream, but after the removed entry's in the Redis stream.
 func TestAPagingFollowerGetsAnEntryWhoseRemovalWasLost(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -219,7 +219,7 @@ func TestAFollowerMissesAndRepeatsNothingWhileARestoreRuns(t *testing.T) {
 func TestACursorFromARivalEpochWithAFastClockIsRefused(t *testing.T) {
 	lost, rival, cursor := newCopy(t, version.Fourth, 1), newCopy(t, version.Fourth, 1), "0"
 	lost.clock += 3e8
-	for _, k := range []*thread{lost, rival} {
+	for _, k := range []*redisStream{lost, rival} {
 		k.recover(0)
 		k.add(0)
 		if k == rival {
@@ -230,7 +230,7 @@ func TestACursorFromARivalEpochWithAFastClockIsRefused(t *testing.T) {
 }
 
 // pageThroughRecoveries ends each region's epoch at its very last write, after a follower's first page.
-func (k *thread) pageThroughRecoveries(count int) {
+func (k *redisStream) pageThroughRecoveries(count int) {
 	cursor := "0"
 	got := k.follow(&cursor, fmt.Sprint(" COUNT ", count))
 	for region := range hlc.Regions {
@@ -252,7 +252,7 @@ func TestAPagingFollowerRepeatsNothingAfterARecoveryThatLosesNothing(t *testing.
 }
 
 // addOverYears ends with every stream shown nearly up to the present, as when all regions are in touch.
-func (k *thread) addOverYears(random *rand.Rand) {
+func (k *redisStream) addOverYears(random *rand.Rand) {
 	for range 12 {
 		k.clock += hlc.Timestamp(random.Int64N(1 << 46))
 		if origin := random.IntN(hlc.Regions + 1); origin < hlc.Regions {

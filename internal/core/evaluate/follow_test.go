@@ -18,44 +18,44 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// thread is one region's copy of the key k.
-type thread struct {
+// redisStream is one region's copy of the key k.
+type redisStream struct {
 	testing.TB
 	store   *memory.Store
 	table   *table.Table
 	version version.Number
 	clock   hlc.Timestamp
 	writer  evaluate.Writer
-	history evaluate.History
+	history evaluate.KnownStreams
 	scanned int             // by the latest command
 	removed map[string]bool // ids, unless nil
 }
 
-func newThread(t testing.TB, logVersion version.Number) *thread {
-	k := &thread{TB: t, store: memory.New(), version: logVersion, clock: 1.8e15}
+func newRedisStream(t testing.TB, logVersion version.Number) *redisStream {
+	k := &redisStream{TB: t, store: memory.New(), version: logVersion, clock: 1.8e15}
 	k.open()
 	return k
 }
 
-func (k *thread) open() {
+func (k *redisStream) open() {
 	k.table = table.Open(disk.Space{Reader: k.store, Prefix: []byte("t")}, table.NewCache(4<<20, table.Secrets{}, nil))
-	k.table.IndexThreads(&k.version)
+	k.table.IndexRedisStreams(&k.version)
 }
 
-func (k *thread) record() *table.Record { return k.table.Record([]byte("k")) }
+func (k *redisStream) record() *table.Record { return k.table.Record([]byte("k")) }
 
-func (k *thread) save() {
+func (k *redisStream) save() {
 	var batch disk.Batch
 	k.store.Write(&batch, k.table.Checkpoint(&batch))
 	k.store.Sync(1)
 }
 
-func (k *thread) restart() {
+func (k *redisStream) restart() {
 	k.save()
 	k.open()
 }
 
-func (k *thread) parse(line string) *command.Command {
+func (k *redisStream) parse(line string) *command.Command {
 	parsed, err := command.Parse(bytes.Fields([]byte(line)))
 	if err != nil {
 		k.Fatalf("%s: %v", line, err)
@@ -63,7 +63,7 @@ func (k *thread) parse(line string) *command.Command {
 	return &parsed
 }
 
-func (k *thread) write(origin cell.Origin, line string) {
+func (k *redisStream) write(origin cell.Origin, line string) {
 	k.clock += 300
 	record := k.record()
 	parts, _ := k.writer.Write(record, k.parse(line), cell.Author{Origin: origin, Stamp: k.clock})
@@ -76,15 +76,15 @@ func (k *thread) write(origin cell.Origin, line string) {
 	record.Merge(parts, hlc.Vector{})
 }
 
-// entry returns another origin's next entry. Such entries can take a thread past its limit.
-func (k *thread) entry(origin cell.Origin) cell.Part {
+// entry returns another origin's next entry. Such entries can take a Redis stream past its limit.
+func (k *redisStream) entry(origin cell.Origin) cell.Part {
 	k.clock += 300
 	by := cell.Author{Origin: origin, Stamp: k.clock}
 	parts, _ := k.writer.Write(new(table.Record), k.parse("XADD k * text hello"), by)
 	return parts[0]
 }
 
-func (k *thread) receive(origin cell.Origin, count int) {
+func (k *redisStream) receive(origin cell.Origin, count int) {
 	var parts []cell.Part
 	for range count {
 		parts = append(parts, k.entry(origin))
@@ -92,14 +92,14 @@ func (k *thread) receive(origin cell.Origin, count int) {
 	k.record().Merge(parts, hlc.Vector{})
 }
 
-func (k *thread) answer(record *table.Record, c *command.Command) []byte {
-	if c.Operation == command.ThreadFollow {
+func (k *redisStream) answer(record *table.Record, c *command.Command) []byte {
+	if c.Operation == command.RedisStreamFollow {
 		return evaluate.Follow(nil, record, c, &k.history)
 	}
 	return evaluate.Read(nil, record, c)
 }
 
-func (k *thread) read(line string) resp.Value {
+func (k *redisStream) read(line string) resp.Value {
 	record := k.record()
 	reply, err := resp.NewReader(bytes.NewReader(k.answer(record, k.parse(line)))).Read()
 	if err != nil || reply.Kind == resp.Error {
@@ -117,7 +117,7 @@ func idsIn(entries resp.Value) (ids []string) {
 }
 
 // refusal returns the class of the error that a call gets, or nothing.
-func (k *thread) refusal(cursor, options string) command.Class {
+func (k *redisStream) refusal(cursor, options string) command.Class {
 	reply := k.answer(k.record(), k.parse("XFOLLOW k "+cursor+options))
 	if class, _, _ := bytes.Cut(reply[1:], []byte(" ")); reply[0] == '-' {
 		return command.Class(class)
@@ -126,7 +126,7 @@ func (k *thread) refusal(cursor, options string) command.Class {
 }
 
 // startAgain requires a cursor to be refused, and resets it as an application would.
-func (k *thread) startAgain(cursor *string) {
+func (k *redisStream) startAgain(cursor *string) {
 	k.Helper()
 	if got := k.refusal(*cursor, ""); got != command.LostPlace {
 		k.Fatalf("the cursor got %q, not LOSTPLACE", got)
@@ -134,7 +134,7 @@ func (k *thread) startAgain(cursor *string) {
 	*cursor = "0"
 }
 
-func (k *thread) follow(cursor *string, options string) []string {
+func (k *redisStream) follow(cursor *string, options string) []string {
 	reply := k.read("XFOLLOW k " + *cursor + options)
 	*cursor = reply.Elements[0].String()
 	return idsIn(reply.Elements[1])
@@ -144,7 +144,7 @@ func (k *thread) follow(cursor *string, options string) []string {
 func TestAFollowerGetsExactlyTheEntriesThatItHasNotHad(t *testing.T) {
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		copies := []*thread{newThread(t, version.Purges), newThread(t, version.Third), newThread(t, version.Third)}
+		copies := []*redisStream{newRedisStream(t, version.Purges), newRedisStream(t, version.Third), newRedisStream(t, version.Third)}
 		var written [table.Origins][]cell.Part
 		var received [3][table.Origins]int
 		cursor, given, removed := "0", map[string]bool{}, map[string]bool{}
@@ -196,10 +196,10 @@ func TestAFollowerGetsExactlyTheEntriesThatItHasNotHad(t *testing.T) {
 func TestAnEntryThatWasPassedAsATombstoneDoesNotComeLate(t *testing.T) {
 	for index := range 4 {
 		logVersion, primed := []version.Number{version.Purges, version.Third}[index%2], index >= 2
-		ahead, behind := newThread(t, logVersion), newThread(t, logVersion)
+		ahead, behind := newRedisStream(t, logVersion), newRedisStream(t, logVersion)
 		cursor := "0"
 		if primed {
-			ahead.receive(2, 1) // so that the thread has stored trails
+			ahead.receive(2, 1) // so that the Redis stream has stored trails
 			ahead.follow(&cursor, "")
 		}
 		question, answer := ahead.entry(0), ahead.entry(1)
@@ -212,9 +212,9 @@ func TestAnEntryThatWasPassedAsATombstoneDoesNotComeLate(t *testing.T) {
 	}
 }
 
-func TestAFollowerOfALongThreadPaysForWhatItGets(t *testing.T) {
+func TestAFollowerOfALongRedisStreamPaysForWhatItGets(t *testing.T) {
 	for _, logVersion := range []version.Number{version.Purges, version.Third} {
-		k, cursor := newThread(t, logVersion), "0"
+		k, cursor := newRedisStream(t, logVersion), "0"
 		k.receive(1, 1)
 		k.receive(0, 100_000)
 		k.restart()
@@ -237,10 +237,10 @@ func TestAFollowerOfALongThreadPaysForWhatItGets(t *testing.T) {
 }
 
 // Replicas must have the same rows, whichever of them were read. And a release of version 2 must find its own format.
-func TestAReaderOfAnOldThreadChangesNoRow(t *testing.T) {
+func TestAReaderOfAnOldRedisStreamChangesNoRow(t *testing.T) {
 	var sizes []int
 	for _, follows := range []bool{false, true} {
-		k := newThread(t, version.Purges)
+		k := newRedisStream(t, version.Purges)
 		k.receive(0, 3)
 		if follows {
 			k.version = version.Third
@@ -255,8 +255,8 @@ func TestAReaderOfAnOldThreadChangesNoRow(t *testing.T) {
 	}
 }
 
-func TestATrimmedThreadPassesItsTombstonesOnce(t *testing.T) {
-	k := newThread(t, version.Third)
+func TestATrimmedRedisStreamPassesItsTombstonesOnce(t *testing.T) {
+	k := newRedisStream(t, version.Third)
 	k.receive(0, 30_000)
 	k.write(0, "XTRIM k MAXLEN 100")
 	k.restart()
@@ -278,7 +278,7 @@ func TestATrimmedThreadPassesItsTombstonesOnce(t *testing.T) {
 }
 
 func TestATrimThatFindsNothingPassesTheTombstonesOnce(t *testing.T) {
-	k := newThread(t, version.Third)
+	k := newRedisStream(t, version.Third)
 	k.receive(0, 3000)
 	trim := "XTRIM k MINID " + idsIn(k.read("XREVRANGE k + - COUNT 1"))[0]
 	for range 3 {
@@ -293,10 +293,10 @@ func TestATrimThatFindsNothingPassesTheTombstonesOnce(t *testing.T) {
 }
 
 // One replica may still have an emptied key in memory, when another has read it again.
-func TestAnEmptiedThreadLeavesNothingInItsKeysRow(t *testing.T) {
+func TestAnEmptiedRedisStreamLeavesNothingInItsKeysRow(t *testing.T) {
 	var sizes []int
 	for _, restarts := range []bool{false, true} {
-		k := newThread(t, version.Third)
+		k := newRedisStream(t, version.Third)
 		k.receive(0, 3000)
 		k.write(0, "XTRIM k MAXLEN 0")
 		k.record().Drop(k.record().CopyElements()...)
@@ -315,9 +315,9 @@ func TestAnEmptiedThreadLeavesNothingInItsKeysRow(t *testing.T) {
 	}
 }
 
-func BenchmarkThreads(b *testing.B) {
+func BenchmarkRedisStreams(b *testing.B) {
 	for _, length := range []int{20, 60_000} {
-		k, cursor := newThread(b, version.Third), "0"
+		k, cursor := newRedisStream(b, version.Third), "0"
 		k.receive(0, length-1)
 		k.follow(&cursor, "")
 		k.receive(1, 1)
@@ -336,7 +336,7 @@ func BenchmarkThreads(b *testing.B) {
 			for count := 0; b.Loop(); count++ {
 				if count%50_000 == 0 { // or its tombstones would fill it
 					b.StopTimer()
-					k = newThread(b, version.Third)
+					k = newRedisStream(b, version.Third)
 					k.receive(0, length)
 					b.StartTimer()
 				}

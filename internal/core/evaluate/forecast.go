@@ -40,7 +40,7 @@ func (f *forecast) addWork(c *command.Command) {
 		f.work += elementWork*held.kept + held.keptBytes + f.addedBytes
 		return
 	}
-	if c.Operation.KeyType() != keytype.Cart {
+	if c.Operation.KeyType() != keytype.Hash {
 		return
 	}
 	stride := 1
@@ -94,7 +94,7 @@ func mayVisitAll(operation command.Operation) bool {
 		command.MemberAdd, command.MemberRemove, command.MemberExists, command.MemberCount,
 		command.SortedAdd, command.SortedIncrement, command.SortedRemove, command.SortedScore, command.SortedCount,
 		command.SortedAddIf, command.SortedChange,
-		command.ThreadAdd, command.ThreadDelete, command.ThreadLength, command.Reserved:
+		command.RedisStreamAdd, command.RedisStreamDelete, command.RedisStreamLength, command.Reserved:
 		return false
 	}
 	return true

@@ -35,7 +35,7 @@ func (w *Writer) isOverdue(c *command.Command) bool {
 }
 
 // importCells writes cells under the names that they had in a backup, which keeps
-// a thread's ids. It leaves alone what has been written or deleted since the
+// a Redis stream's ids. It leaves alone what has been written or deleted since the
 // restore began, so a late repeat does no harm. It has no limit on size:
 // concurrent writes may have taken the original past the usual one.
 func (w *Writer) importCells(c *command.Command) []byte {

@@ -9,7 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// MaxCollectionElements bounds a cart's fields or a thread's entries. Reading, deleting or
+// MaxCollectionElements bounds a hash's fields or a Redis stream's entries. Reading, deleting or
 // merging a whole collection is one event, for which the node's other keys wait.
 const MaxCollectionElements = 1 << 16
 

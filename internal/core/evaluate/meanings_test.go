@@ -10,7 +10,7 @@ func TestEveryOperationHasTheMeaningThatItsRowPromises(t *testing.T) {
 	for _, operation := range command.Operations() {
 		isRead := !operation.Writes() && !operation.SpansShard() // package scan answers those
 		found := (reads[operation].answer != nil) != (reads[operation].timed != nil)
-		found = found != (operation == command.ThreadFollow) // Follow answers that
+		found = found != (operation == command.RedisStreamFollow) // Follow answers that
 		if found != isRead {
 			t.Errorf("operation %d reads one key: %v; its type's file has a read for it: %v", operation, isRead, found)
 		}

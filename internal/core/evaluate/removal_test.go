@@ -204,7 +204,7 @@ func (p *keyPlay) look(origin cell.Origin) *deed {
 	p.deeds, p.has[origin] = append(p.deeds, d), d.had|1<<d.number
 	record := p.copies[origin]
 	p.commit(d, evaluate.Mark(record, d.by.Stamp))
-	p.commit(d, evaluate.Sweep(record, hlc.Max))
+	p.commit(d, evaluate.RetractRemnants(record, hlc.Max))
 	reply := string(evaluate.Read(nil, record, p.parse(p.kind.read)))
 	if words := strings.Fields(reply); p.kind.read == "GET k" && len(words) == 2 {
 		d.shown, _ = strconv.ParseUint(words[1], 10, 64)

@@ -15,8 +15,8 @@ import (
 const (
 	// strideEvery is how often a node says that the region is getting nearer to a leap.
 	strideEvery = time.Second
-	// strideLapse outlasts a change of leader, and the wait before a copy starts.
-	strideLapse = 5 * time.Second
+	// strideTimeout outlasts a change of leader, and the wait before a copy starts.
+	strideTimeout = 5 * time.Second
 	// leapPatience ends the wait for a leap that gets no nearer although nothing is cut off or stopped. Two regions'
 	// repairs may each need the other's frontier to move. The frontier then goes on by steps.
 	leapPatience = 20 * time.Second
@@ -79,4 +79,4 @@ func (t *Tracker) hearStrides(count uint64) {
 
 // Striding reports whether some shard of the region has lately made a Stride. The others may stand still
 // for its sake, and must not be taken for stalled: they would lose their backlogs, and have to copy in their turn.
-func (t *Tracker) Striding() bool { return t.strides > 0 && t.clock.Since(t.strodeAt) < strideLapse }
+func (t *Tracker) Striding() bool { return t.strides > 0 && t.clock.Since(t.strodeAt) < strideTimeout }

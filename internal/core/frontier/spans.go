@@ -105,7 +105,7 @@ func (t *Tracker) findLeap() {
 	var ready, refused hlc.Timestamp
 	for shard := range t.leaps.reaches {
 		one := &t.leaps.reaches[shard]
-		if one.ends[0] != 0 && t.clock.Since(one.at) > flowLapse {
+		if one.ends[0] != 0 && t.clock.Since(one.at) > flowTimeout {
 			one.ends = Ends{}
 		}
 	}

@@ -22,8 +22,8 @@ const (
 	stoppedAfter = 1500 * time.Millisecond
 	// returnGrace is for a region that is back from an outage or a cut, whose shards recover one after another.
 	returnGrace = 4 * time.Second
-	// flowLapse is longer than the time between reports from a node that rests.
-	flowLapse = 750 * time.Millisecond
+	// flowTimeout is longer than the time between reports from a node that rests.
+	flowTimeout = 750 * time.Millisecond
 	// rejoinWithin is how near to the frontier a stopped shard must come before it counts again.
 	rejoinWithin = 200 * time.Millisecond
 )
@@ -48,7 +48,7 @@ type flows struct {
 type spell struct{ since, latestAt time.Duration }
 
 func (s *spell) extend(now time.Duration) {
-	if now-s.latestAt > flowLapse {
+	if now-s.latestAt > flowTimeout {
 		s.since = now
 	}
 	s.latestAt = now
@@ -124,7 +124,7 @@ func (t *Tracker) Await(past hlc.Vector) (included bool) {
 }
 
 func (t *Tracker) released(shard int, origin hlc.Region) bool {
-	return t.shards[shard][origin] < t.cluster.ReleasedAt(topology.ShardID(shard), origin)
+	return t.shards[shard][origin] < t.cluster.ShardReleasedAt(topology.ShardID(shard), origin)
 }
 
 // allows returns how far a shard lets the frontier go in an origin's writes.

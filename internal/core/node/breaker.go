@@ -5,8 +5,8 @@ import "time"
 const (
 	// failoverTime is longer than it takes to replace a leader.
 	failoverTime = 750 * time.Millisecond
-	// breakerLapse is how long a breaker stays open after the latest request that it refused.
-	breakerLapse = 3 * time.Second
+	// breakerTimeout is how long a breaker stays open after the latest request that it refused.
+	breakerTimeout = 3 * time.Second
 )
 
 // A breaker refuses at once the requests for a shard that has no leader, after one has waited in vain for longer than
@@ -17,7 +17,7 @@ type breaker struct{ openUntil time.Duration }
 
 func (b *breaker) noteExpiry(waited, now time.Duration) {
 	if waited >= failoverTime {
-		b.openUntil = now + breakerLapse
+		b.openUntil = now + breakerTimeout
 	}
 }
 
@@ -25,6 +25,6 @@ func (b *breaker) refuses(now time.Duration) bool {
 	if now >= b.openUntil {
 		return false
 	}
-	b.openUntil = now + breakerLapse
+	b.openUntil = now + breakerTimeout
 	return true
 }

@@ -28,7 +28,7 @@
 //     together. No other map is taken until all are done, or while any is erasing a shard.
 //  5. An operator's word and the state of the disk are posted in the same way (orders.go). A strike ends in every lane
 //     when any hears the machine.
-//  6. Each lane notices its own pauses. A lapse in one is a lapse in all, and blanks the mementos for good: a lane that
+//  6. Each lane notices its own pauses. A long pause in one counts for all, and blanks the mementos for good: a lane that
 //     is still in an event can save nothing over them.
 //  7. The hybrid clocks catch up with each other at every frame and every millisecond. Safety needs none of that. A token
 //     from another lane is judged as one from another node is, by what the shard has closed and received.

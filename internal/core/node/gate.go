@@ -10,10 +10,10 @@ import (
 // To their writers it is only a slower disk, and their limits bound what it holds.
 type gate struct {
 	disk.Store
-	closed     bool
-	held       []heldWrite
-	writes     int // ever taken
-	releasedAt time.Duration
+	closed    bool
+	held      []heldWrite
+	writes    int // ever taken
+	flushedAt time.Duration
 }
 
 type heldWrite struct {
@@ -33,9 +33,9 @@ func (g *gate) Write(batch *disk.Batch, done func()) {
 
 func (g *gate) holding() bool { return len(g.held) > 0 }
 
-// release passes on all that is held, in order.
-func (g *gate) release(now time.Duration) {
-	g.releasedAt = now
+// flush passes on all that is held, in order.
+func (g *gate) flush(now time.Duration) {
+	g.flushedAt = now
 	for _, write := range g.held {
 		g.Store.Write(write.batch, write.done)
 	}

@@ -18,7 +18,7 @@ func TestNoWriteOvertakesThoseThatAGateHolds(t *testing.T) {
 	if store.Unsynced() != 0 {
 		t.Fatalf("%d writes passed the gate before their release", store.Unsynced())
 	}
-	g.release(0)
+	g.flush(0)
 	g.Write(new(disk.Batch), func() { durable = append(durable, "third") })
 	store.Sync(store.Unsynced())
 	if !slices.Equal(durable, []string{"first", "second", "third"}) {

@@ -32,11 +32,11 @@ func (n *Node) TakeMap(later *topology.Map) {
 	n.shared.directory.Take(later)
 }
 
-// Release has the other regions go on without a shard's stream from one, until that has passed the present time.
-func (n *Node) Release(shard topology.ShardID, region hlc.Region, done func(error)) {
+// ReleaseShard has the other regions go on without a shard's stream from one, until that has passed the present time.
+func (n *Node) ReleaseShard(shard topology.ShardID, region hlc.Region, done func(error)) {
 	at := max(n.Clock.Now(), n.Frontier.WantedOf(region)+1)
 	n.ChangeMap(func(layout *topology.Map) error {
-		layout.Release(topology.Release{Shard: shard, Region: region, At: at})
+		layout.ReleaseShard(topology.ShardRelease{Shard: shard, Region: region, At: at})
 		return nil
 	}, done)
 }

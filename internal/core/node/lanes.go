@@ -34,9 +34,9 @@ type shared struct {
 	postedMap  atomic.Pointer[postedMap]
 	refusedMap atomic.Uint64 // as in consensus.Host
 
-	mementos []byte // each lane works on its shards' parts
-	saving   sync.Mutex
-	lapse    atomic.Pointer[error] // set only under saving
+	mementos  []byte // each lane works on its shards' parts
+	saving    sync.Mutex
+	longPause atomic.Pointer[error] // set only under saving
 
 	// confirmFor is the latest ticket for which every shard should have a confirmation, by confirmBy.
 	confirmFor, confirmBy atomic.Uint64
@@ -171,7 +171,7 @@ func (n *Node) exchangeNews() {
 func (s *shared) saveMemento(offset int, part []byte) {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	if s.lapse.Load() == nil {
+	if s.longPause.Load() == nil {
 		s.keepMemento(offset, part)
 	}
 }
@@ -188,7 +188,7 @@ func (s *shared) keepMemento(offset int, part []byte) {
 func (s *shared) giveUp(reason error) {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	s.lapse.Store(&reason)
+	s.longPause.Store(&reason)
 	left := make([]byte, len(s.mementos))
 	if s.config.LocalDisk != 0 {
 		left = consensus.VoidMementos(len(left))

@@ -45,13 +45,13 @@ func startLanes(t *testing.T, config node.Config) []*node.Node {
 	return first.Lanes()
 }
 
-func TestALapseInOneLaneBlanksTheMementosForGood(t *testing.T) {
+func TestALongPauseInOneLaneBlanksTheMementosForGood(t *testing.T) {
 	saved := make([]byte, consensus.MementoBytes(2))
 	lanes := startLanes(t, node.Config{Map: layoutOf(1, 2), Lanes: 2, Mementos: saved})
 	lanes[1].SetTime(node.Time{Monotonic: peers.LongestDelay + time.Second})
 	lanes[0].SaveMemento(0, []byte("what an event that was under way acknowledges"))
-	if lanes[0].Lapse() == nil || !bytes.Equal(saved, make([]byte, len(saved))) {
-		t.Errorf("the other lane's lapse is %v, and the mementos begin %q", lanes[0].Lapse(), saved[:20])
+	if lanes[0].LongPause() == nil || !bytes.Equal(saved, make([]byte, len(saved))) {
+		t.Errorf("the other lane's lapse is %v, and the mementos begin %q", lanes[0].LongPause(), saved[:20])
 	}
 }
 

@@ -91,7 +91,7 @@ func (n *Node) tickLeftovers() {
 		regional, strong := kept.logs[peers.RegionalLog], kept.logs[peers.StrongLog]
 		regional.Tick(n.roster(kept.shard))
 		strong.Tick(n.Cluster.Holders(kept.shard))
-		if regional.Released() && strong.Released() && regional.Erasable() && strong.Erasable() {
+		if regional.Dismissed() && strong.Dismissed() && regional.Erasable() && strong.Erasable() {
 			n.shared.directory.BetweenMaps(func(done func()) {
 				n.dropLeftover(kept.shard)
 				n.Counters["replicas erased"]++

@@ -221,17 +221,17 @@ func (n *Node) SetTime(now Time) {
 	n.Clock.Advance(now.Monotonic)
 	n.noteStall()
 	n.Peers.SetWall(now.Wall)
-	if n.Lapse() == nil {
+	if n.LongPause() == nil {
 		n.hearOtherLanes()
 	}
 }
 
-// Lapse says why every lane must be given no more events, or is nil. Ask after each SetTime and Receive.
+// LongPause says why every lane must be given no more events, or is nil. Ask after each SetTime and Receive.
 //
 // What waits in the sockets and queues of a process that has been away for long may have been carried out elsewhere,
 // under ONCE ids that are now forgotten. Only a new process is sure to be rid of it all, so start one.
-func (n *Node) Lapse() error {
-	if reason := n.shared.lapse.Load(); reason != nil {
+func (n *Node) LongPause() error {
+	if reason := n.shared.longPause.Load(); reason != nil {
 		return *reason
 	}
 	return nil
@@ -244,7 +244,7 @@ func (n *Node) Receive(frame []byte) error {
 	}
 	n.takeParcels()
 	err := n.Peers.Receive(frame, n.deliver)
-	if reason := n.Peers.Lapse(); reason != nil {
+	if reason := n.Peers.LongPause(); reason != nil {
 		n.shared.giveUp(reason)
 	}
 	return err

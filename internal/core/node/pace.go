@@ -113,15 +113,15 @@ func (p *pacer) strongWanted() bool {
 	return slices.ContainsFunc(p.logs[peers.StrongLog], (*consensus.Group).Proposing)
 }
 
-// releaseAt returns when the gate must open at the latest. Between rounds it holds only what no weaker request waits for.
-func (p *pacer) releaseAt() time.Duration {
+// flushAt returns when the gate must open at the latest. Between rounds it holds only what no weaker request waits for.
+func (p *pacer) flushAt() time.Duration {
 	switch {
 	case !p.load.busy: // at once
-		return p.gate.releasedAt
+		return p.gate.flushedAt
 	case len(p.awaited) > 0:
 		return p.beganAt + p.tempo().gather
 	}
-	return p.gate.releasedAt + p.tempo().regional + crowdedTempo.gather
+	return p.gate.flushedAt + p.tempo().regional + crowdedTempo.gather
 }
 
 // earlier returns when dispatch next has something to do, if that is before limit.
@@ -134,7 +134,7 @@ func (p *pacer) earlier(limit time.Duration) time.Duration {
 		limit = p.strongAt
 	}
 	if p.gate.holding() {
-		limit = min(limit, p.releaseAt())
+		limit = min(limit, p.flushAt())
 	}
 	return limit
 }
@@ -159,8 +159,8 @@ func (p *pacer) dispatch(now time.Duration) (started bool) {
 		p.propose(peers.StrongLog)
 	}
 	p.awaited = slices.DeleteFunc(p.awaited, func(leader topology.NodeID) bool { return slices.Contains(p.writers, leader) })
-	if (len(p.writers) > 0 && len(p.awaited) == 0) || now >= p.releaseAt() {
-		p.release(now)
+	if (len(p.writers) > 0 && len(p.awaited) == 0) || now >= p.flushAt() {
+		p.flush(now)
 	}
 	p.gate.closed = p.load.busy
 	return started
@@ -193,11 +193,11 @@ func (p *pacer) dispatchLogs(channel peers.Channel) {
 	}
 }
 
-func (p *pacer) release(now time.Duration) {
+func (p *pacer) flush(now time.Duration) {
 	p.awaited = p.awaited[:0]
 	if p.gate.holding() {
 		p.dispatchLogs(peers.StrongLog) // so that their entries share the sync
-		p.gate.release(now)
+		p.gate.flush(now)
 	}
 }
 

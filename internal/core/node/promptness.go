@@ -68,7 +68,7 @@ func (n *Node) notePromptness() {
 
 // anyHolderServes reports whether a follower can mostly answer a call by itself, with nothing kept for a later step.
 func anyHolderServes(c *replica.Call) bool {
-	plain := c.Step == 0 && c.Block == 0 && c.Fresh == 0 && !c.Operation.SpansShard() && c.Operation != command.ThreadFollow
+	plain := c.Step == 0 && c.Block == 0 && c.Fresh == 0 && !c.Operation.SpansShard() && c.Operation != command.RedisStreamFollow
 	return plain && c.Level != command.Strong && !c.Operation.Writes()
 }
 

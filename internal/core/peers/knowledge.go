@@ -26,12 +26,12 @@ type knowledge struct {
 	silent     []topology.NodeID // at the latest tick; frames carry hearsay of them
 	links      nodeSet           // the neighbours that were linked at the latest tick
 
-	wall   hlc.Timestamp
-	time   timekeeping
-	health Health
-	vitals vitals
-	rest   rest
-	lapse  error
+	wall      hlc.Timestamp
+	time      timekeeping
+	health    Health
+	vitals    vitals
+	rest      rest
+	longPause error
 
 	bootsHeard   uint64
 	firstKnownAt time.Duration
@@ -188,9 +188,9 @@ func (o *peer) admit(h *header) bool {
 // take learns what it can from a frame's header. It says whether the frame's messages are to be delivered,
 // and whether its sender should be sent a frame in return.
 func (p *knowledge) take(h *header) (deliver, answer bool) {
-	p.lapse = cmp.Or(p.lapse, p.lapseShownBy(h))
+	p.longPause = cmp.Or(p.longPause, p.longPauseShownBy(h))
 	other := &p.all[h.from]
-	if p.lapse != nil || !other.admit(h) {
+	if p.longPause != nil || !other.admit(h) {
 		return false, false
 	}
 	p.believe(h.hearsay)

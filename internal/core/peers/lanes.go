@@ -133,7 +133,7 @@ func (p *Peers) copyOwn() {
 	p.vitals = node.vitals
 	p.time.lead = node.time.lead
 	p.rest = node.rest
-	p.lapse = node.lapse
+	p.longPause = node.longPause
 	p.bootsHeard = node.bootsHeard
 	p.firstKnownAt = node.firstKnownAt
 	p.version = p.shared.version

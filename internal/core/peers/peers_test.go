@@ -199,7 +199,7 @@ func (n *network) wait(duration time.Duration) {
 func (n *network) expectNoLapse() {
 	n.Helper()
 	for _, node := range n.nodes {
-		if err := node.Lapse(); err != nil {
+		if err := node.LongPause(); err != nil {
 			n.Error(err)
 		}
 	}
@@ -234,7 +234,7 @@ func TestAProcessThatWasResumedFromASnapshotIsToldSo(t *testing.T) {
 	n.start(ap)
 	n.deliver(n.post(1))
 	n.expect()
-	if n.nodes[ap].Lapse() == nil {
+	if n.nodes[ap].LongPause() == nil {
 		t.Error("it goes on, although it has forgotten what it acknowledged")
 	}
 }

@@ -2,7 +2,7 @@
 //
 // It stores no term or vote. A Raft ID never speaks again on a disk's word, so
 // there is nobody for them to bind, and an election costs no fsync. It does store the term
-// of the latest bootstrap that the machine has promised, which binds all of its IDs.
+// of the latest recovery that the machine has promised, which binds all of its IDs.
 //
 // A change shows at once and is durable when its callback runs.
 package raftlog
@@ -247,7 +247,8 @@ func (l *Log) PromisedWith() []uint64 { return l.with }
 // RivalAt returns the second term that was last given to Promise.
 func (l *Log) RivalAt() uint64 { return l.rivalAt }
 
-// Promise records the term of a bootstrap, and with it some of the machines that take part, and the term at which one of them last changed.
+// Promise records the term of a recovery, and with it some of the machines that take part, and the term at which one of
+// them last changed.
 func (l *Log) Promise(term, rivalAt uint64, with []uint64, durable func()) {
 	l.promised, l.rivalAt, l.with = term, rivalAt, with
 	l.rebase(l.base, 0, durable)

@@ -34,7 +34,7 @@ const (
 	excuseCommand
 	foreseeIDsCommand
 	copyOwnRowsCommand
-	seenFoundingCommand
+	seenUncleanTermCommand
 	writeOffCommand
 	vetCommand
 	purgeCommand
@@ -45,7 +45,7 @@ const (
 	receiveSpanCommand
 	foldCommand
 	feedCommand
-	sweepCommand
+	retractRemnantsCommand
 	redoCommand
 	bundleCommand
 	endOfCommands
@@ -138,8 +138,8 @@ func (m *Machine) Apply(encoded []byte) error {
 		m.applyCollect(r.Stamp(), r.Stamp(), r.Stamp())
 	case lapseCommand:
 		m.applyToKeys(r, m.markIfDue)
-	case sweepCommand:
-		m.applyToKeys(r, m.sweepIfHeard)
+	case retractRemnantsCommand:
+		m.applyToKeys(r, m.retractRemnantsIfHeard)
 	case reclaimCommand:
 		m.applyReclaim(r)
 	case redoCommand:
@@ -168,8 +168,8 @@ func (m *Machine) Apply(encoded []byte) error {
 		m.outcome = m.repair.applyCopyOwnRows(r.Uint(), r.Blob(), r.Blob())
 	case foreseeIDsCommand:
 		m.outcome = m.repair.applyForeseeIDs(r.Uint(), r.Blob(), r.Blob(), r.Blob())
-	case seenFoundingCommand:
-		m.repair.seenFounding = r.Uint()
+	case seenUncleanTermCommand:
+		m.repair.seenUncleanTerm = r.Uint()
 	case writeOffCommand:
 		m.repair.applyWriteOff(DecodeWriteOffs(r))
 	case vetCommand:
@@ -210,7 +210,7 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 		m.expectReveals(store, r.Vector())
 	case bundleCommand:
 		m.expectBundle(store, decodeBundle(r))
-	case lapseCommand, sweepCommand, reclaimCommand:
+	case lapseCommand, retractRemnantsCommand, reclaimCommand:
 		r.Stamp()
 		m.expectKeys(store, r)
 	case receiveCommand:

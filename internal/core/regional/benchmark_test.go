@@ -24,11 +24,11 @@ import (
 
 // market describes a shop's data and its writes.
 type market struct {
-	name                       string
-	items, users               int
-	listingBytes, messageBytes int
-	cartLines, threadEntries   int
-	ids                        bool
+	name                           string
+	items, users                   int
+	listingBytes, messageBytes     int
+	hashFields, redisStreamEntries int
+	ids                            bool
 }
 
 // BenchmarkShop plays the shop's weaker requests on one node of each region, in rounds of the size that a busy lane has.
@@ -111,10 +111,10 @@ func (r *rig) load() {
 		writes = append(writes, []string{"INCR", keyOf("views", item)})
 	}
 	for user := range r.users {
-		for line := range r.cartLines {
+		for line := range r.hashFields {
 			writes = append(writes, r.setLine(user, line))
 		}
-		for range r.threadEntries {
+		for range r.redisStreamEntries {
 			writes = append(writes, r.addMessage(user))
 		}
 	}
@@ -150,7 +150,7 @@ func (r *rig) addMessage(user int) []string {
 }
 
 func (r *rig) drawWrite() []string {
-	user, line := r.random.IntN(r.users), r.random.IntN(r.cartLines+2)
+	user, line := r.random.IntN(r.users), r.random.IntN(r.hashFields+2)
 	switch draw := r.random.IntN(88); {
 	case draw < 50:
 		return []string{"INCR", keyOf("views", r.item())}

@@ -40,8 +40,8 @@ func ship(t *testing.T, from, to *Machine) {
 	}
 }
 
-// The cart is a little larger than four logs can make it, and all of it is names, which a deletion repeats.
-func TestDeletingACartThatFourLogsFilledDoesNotStopTheStream(t *testing.T) {
+// The hash is a little larger than four logs can make it, and all of it is names, which a deletion repeats.
+func TestDeletingAHashThatFourLogsFilledDoesNotStopTheStream(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(25))
 	origin, other := servingMachine(t, us), servingMachine(t, eu)
 	name := func(field int) string { return fmt.Sprintf("%s%01024d", table.Fields, field) }
@@ -51,7 +51,7 @@ func TestDeletingACartThatFourLogsFilledDoesNotStopTheStream(t *testing.T) {
 	}
 	origin.Record([]byte("cart")).Merge(parts, hlc.Vector{})
 
-	if reply := origin.do(t, "DEL", "cart").Reply; reply[0] != '-' || origin.Record([]byte("cart")).Live(keytype.Cart) != len(parts) {
+	if reply := origin.do(t, "DEL", "cart").Reply; reply[0] != '-' || origin.Record([]byte("cart")).Live(keytype.Hash) != len(parts) {
 		t.Fatalf("one field past the bound, DEL got %q", reply)
 	}
 	origin.beginEntry()
@@ -87,12 +87,12 @@ func TestAPublicationTooLargeForOneRecordStopsNoStream(t *testing.T) {
 	origin.Apply(Publication{Delta: published}.Encode())
 	ship(t, origin, other)
 	for other.Apply(Cover(0, origin.Closed())); other.Awaits(origin.Closed()); {
-		if fields := other.Record(published.Key).Live(keytype.Cart); 0 < fields && fields < len(published.Parts) {
+		if fields := other.Record(published.Key).Live(keytype.Hash); 0 < fields && fields < len(published.Parts) {
 			t.Errorf("another region shows %d of the %d fields of one publication", fields, len(published.Parts))
 		}
 		other.beginEntry()
 	}
-	if fields := other.Record(published.Key).Live(keytype.Cart); fields != len(published.Parts) {
+	if fields := other.Record(published.Key).Live(keytype.Hash); fields != len(published.Parts) {
 		t.Errorf("%d of %d fields arrived", fields, len(published.Parts))
 	}
 }

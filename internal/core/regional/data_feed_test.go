@@ -83,14 +83,14 @@ func TestNewPrefixesRestartOnlyTheReadersWhoseKeysTheyAffect(t *testing.T) {
 	}
 }
 
-func TestOnlyABootstrapThatMayHaveLostEntriesEndsAHistory(t *testing.T) {
+func TestOnlyARecoveryThatMayHaveLostEntriesEndsAHistory(t *testing.T) {
 	m := machineWithFeed(t, "k")
-	m.Bootstrap(2, recovery.Doubt{})
+	m.Recovered(2, recovery.Doubt{})
 	m.beginEntryAfter(0)
 	if m.Feed().History() != feedName {
 		t.Error("a history ended though nothing was lost")
 	}
-	m.Bootstrap(3, recovery.Doubt{Needed: 1})
+	m.Recovered(3, recovery.Doubt{Needed: 1})
 	m.beginEntryAfter(0)
 	m.Apply(Resume(3, 0))
 	if !m.Serving() || m.Feed().History() != 0 {

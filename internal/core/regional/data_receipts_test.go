@@ -219,7 +219,7 @@ func TestARegionKeepsItsOwnIDsThroughACopy(t *testing.T) {
 			m.claimStrays()
 		}
 		if copied == "into the table" {
-			m.Bootstrap(1, recovery.Doubt{Needed: 1})
+			m.Recovered(1, recovery.Doubt{Needed: 1})
 		}
 		m.copyFrom(t, source)
 		m.doubt = recovery.Doubt{}
@@ -239,7 +239,7 @@ func TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID(t *testing.T) {
 		source.incrementOnce("n", "a")
 		saved, keys, ids := source.pages()
 		m.claimStrays()                           // so that it merges
-		m.Bootstrap(1, recovery.Doubt{Needed: 1}) // and into the table itself
+		m.Recovered(1, recovery.Doubt{Needed: 1}) // and into the table itself
 		m.Apply(BeginCopy(1, saved, Rewinds{}))
 		from, _ := m.ForeseeFrom()
 		m.Apply(ForeseeIDs(1, pageOf(source.frozen(), from, 10)))
@@ -284,7 +284,7 @@ func copyWithInterruptions(t *testing.T, seed uint64, copied string) {
 		m.claimStrays()
 	}
 	if copied == "into the table" {
-		m.Bootstrap(1, recovery.Doubt{Needed: 1})
+		m.Recovered(1, recovery.Doubt{Needed: 1})
 	}
 	apply := func(command []byte) {
 		m.effort = table.Effort{}
@@ -339,7 +339,7 @@ func TestASourceThatIsMergingStraysListsTheirIDsInEveryPass(t *testing.T) {
 		t.Errorf("%d ids are listed again for no reason", count)
 	}
 	source.claimStrays()
-	source.Bootstrap(1, recovery.Doubt{Needed: 1})
+	source.Recovered(1, recovery.Doubt{Needed: 1})
 	saved, keys, ids := holder.pages()
 	source.Apply(BeginCopy(1, saved, Rewinds{}))
 	from, _ := source.ForeseeFrom()

@@ -61,7 +61,7 @@ func liveHeap() int {
 func TestAnEntryOfExtremeCommandsAtColdKeysTakesBoundedMemory(t *testing.T) {
 	const keys, mostBytes = 100, 4 * table.EntryEffort
 	long := func(key string) string { return key + strings.Repeat("k", command.MaxKeyBytes-len(key)) }
-	wideCart := func(key string) []string {
+	wideHash := func(key string) []string {
 		words := []string{"HSET", long(key)}
 		for field := range 1500 {
 			words = append(words, fmt.Sprint(field), "")
@@ -78,12 +78,12 @@ func TestAnEntryOfExtremeCommandsAtColdKeysTakesBoundedMemory(t *testing.T) {
 	largeValue := func(key string) []string { return []string{"SET", key, largestValue} }
 	largeField := func(key string) []string { return []string{"HSET", key, "f", largestValue} }
 	for name, c := range map[string]struct{ fill, use func(key string) []string }{
-		"DEL of wide carts":        {wideCart, func(key string) []string { return []string{"DEL", long(key)} }},
+		"DEL of wide carts":        {wideHash, func(key string) []string { return []string{"DEL", long(key)} }},
 		"SET over long names":      {longNames, func(key string) []string { return []string{"SET", key, "v"} }},
 		"INCR of large values":     {largeValue, func(key string) []string { return []string{"INCR", key} }},
 		"DEL of large values":      {largeValue, func(key string) []string { return []string{"DEL", key} }},
 		"HINCRBY of large fields":  {largeField, func(key string) []string { return []string{"HINCRBY", key, "f", "1"} }},
-		"wide HSET with long keys": {func(key string) []string { return []string{"DEL", key} }, wideCart},
+		"wide HSET with long keys": {func(key string) []string { return []string{"DEL", key} }, wideHash},
 	} {
 		t.Run(name, func(t *testing.T) {
 			warm := servingMachine(t, us)
@@ -224,7 +224,7 @@ func eachMerge(t *testing.T, test func(t *testing.T, prepare func(*Machine))) {
 	t.Run("into the table", func(t *testing.T) {
 		test(t, func(m *Machine) {
 			cannotStartAfresh(m)
-			m.Bootstrap(1, recovery.Doubt{Needed: 1})
+			m.Recovered(1, recovery.Doubt{Needed: 1})
 		})
 	})
 }
@@ -261,7 +261,7 @@ func replayOverACopy(t *testing.T, rewinds Rewinds) {
 		m.beginEntry()
 	}
 	if rewinds.Any() {
-		m.Bootstrap(1, recovery.Doubt{Needed: 1})
+		m.Recovered(1, recovery.Doubt{Needed: 1})
 	}
 	copyWithRewinds(t, m, header, rows, rewinds)
 	m.Apply(Resume(m.term, 0))
@@ -338,7 +338,7 @@ func TestAStandInAnswersTheTokensThatItsTableGaveOut(t *testing.T) {
 	}
 }
 
-// Only the tail of a wide cart is cached, and all of a command's fields are looked for in one event.
+// Only the tail of a wide hash is cached, and all of a command's fields are looked for in one event.
 func TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
 	const fields = 20_000
 	missing := func(first int) []string {
@@ -358,8 +358,8 @@ func TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes(t *testing.T) 
 	}
 }
 
-// The names come in no order, so a deletion would have them from all over the cart if the write did not sort them.
-func TestEveryWideUseOfAColdCartWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
+// The names come in no order, so a deletion would have them from all over the hash if the write did not sort them.
+func TestEveryWideUseOfAColdHashWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
 	const fields = 10_000
 	wide := func(verb string) []string {
 		words := []string{verb, "cart"}

@@ -18,8 +18,10 @@ func Lapse(passed hlc.Timestamp, keys ...[]byte) []byte {
 	return encodeKeys(lapseCommand, passed, keys)
 }
 
-// Sweep encodes the command that retracts the leftovers of some keys, given a time as for WithHeard.
-func Sweep(heard hlc.Timestamp, keys ...[]byte) []byte { return encodeKeys(sweepCommand, heard, keys) }
+// RetractRemnants encodes the command that retracts the remnants of some keys, given a time as for WithHeard.
+func RetractRemnants(heard hlc.Timestamp, keys ...[]byte) []byte {
+	return encodeKeys(retractRemnantsCommand, heard, keys)
+}
 
 // WithHeard adds to a command from Write the time up to which the region shows every write of the others that are in
 // reach. The cluster must be at version.Fourth, unless that is zero.
@@ -76,8 +78,8 @@ func (m *Machine) markIfDue(record *table.Record, key []byte, passed hlc.Timesta
 	return len(mark.Parts) > 0
 }
 
-func (m *Machine) sweepIfHeard(record *table.Record, key []byte, heard hlc.Timestamp) (swept bool) {
-	return m.commitOwn(record, key, evaluate.Sweep(record, heard))
+func (m *Machine) retractRemnantsIfHeard(record *table.Record, key []byte, heard hlc.Timestamp) (swept bool) {
+	return m.commitOwn(record, key, evaluate.RetractRemnants(record, heard))
 }
 
 // commitOwn commits a write that no client has asked for, unless it is empty.

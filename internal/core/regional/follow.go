@@ -9,7 +9,7 @@ import (
 )
 
 // TellHistory fills in all that the log knows of a history, for XFOLLOW. It reuses the history's memory.
-func (m *Machine) TellHistory(history *evaluate.History) {
+func (m *Machine) TellHistory(history *evaluate.KnownStreams) {
 	history.Strays, history.Detailed = 0, m.version >= version.Fourth
 	for origin, position := range m.streams.positions {
 		stream := &history.Streams[origin]

@@ -55,7 +55,7 @@ func (h *header) encode(w *wire.Writer) {
 	w.Int(int64(h.aged))
 	w.Int(int64(h.markedUntil))
 	w.Bool(h.replaying)
-	w.Uint(h.seenFounding)
+	w.Uint(h.seenUncleanTerm)
 	h.writtenOff.Encode(w)
 	w.Uint(h.vetted)
 	if h.version >= version.Purges {
@@ -92,7 +92,7 @@ func (h *header) decode(r *wire.Reader) {
 	h.standIn = decodeStandIn(r)
 	h.doubt, h.forked = recovery.DecodeDoubt(r), r.Bool()
 	h.aged, h.markedUntil = time.Duration(r.Int()), time.Duration(r.Int())
-	h.replaying, h.seenFounding = r.Bool(), r.Uint()
+	h.replaying, h.seenUncleanTerm = r.Bool(), r.Uint()
 	h.writtenOff, h.vetted = DecodeWriteOffs(r), r.Uint()
 	if h.version >= version.Purges {
 		h.unmarkedThrough = r.Stamp()

@@ -23,7 +23,7 @@ type Image struct {
 // Extent says which writes a table has had, whatever has become of them since.
 type Extent struct {
 	Revealed  hlc.Vector
-	Histories [hlc.Regions]History
+	Histories [hlc.Regions]ClosedLineage
 	// Tombstones up to Horizon may be gone.
 	Horizon hlc.Timestamp
 }
@@ -39,7 +39,7 @@ func (e *Extent) Encode(w *wire.Writer) {
 
 // DecodeExtent reads what Encode wrote.
 func DecodeExtent(r *wire.Reader) Extent {
-	return Extent{r.Vector(), [...]History{DecodeHistory(r), DecodeHistory(r), DecodeHistory(r)}, r.Stamp()}
+	return Extent{r.Vector(), [...]ClosedLineage{DecodeHistory(r), DecodeHistory(r), DecodeHistory(r)}, r.Stamp()}
 }
 
 // ImageOf takes over a frozen checkpoint of the machine. It may be called outside the core.
@@ -58,7 +58,7 @@ func (m *Machine) ImageOf(frozen transfer.Frozen) *Image {
 	visible := h.standIn.shown(m.region, h.visible, h.admitted)
 	extent := Extent{Revealed: revealed(h.positions), Horizon: h.horizon}
 	for origin, position := range h.positions {
-		extent.Histories[origin] = position.History(h.lineages[origin])
+		extent.Histories[origin] = position.ClosedLineage(h.lineages[origin])
 	}
 	return &Image{Stored: stored, Visible: visible, Extent: extent, view: frozen.View}
 }

@@ -66,7 +66,7 @@ type Outcome struct {
 	Unheard hlc.Timestamp
 	Reply   []byte
 	Vector  hlc.Vector // the key's, afterwards
-	Keys    int        // how many a Lapse, a Sweep, a Reclaim or a Redo changed
+	Keys    int        // how many a Lapse, a RetractRemnants, a Reclaim or a Redo changed
 }
 
 var (

@@ -38,7 +38,7 @@ func Foreseeable(c *command.Command) bool {
 	return !brief && c.Lifetime.Kind != command.Absolute && !c.Operation.ImportsCells()
 }
 
-// stampsInWrite allows for a write, and for the mark and the sweep that may come before it.
+// stampsInWrite allows for a write, and for the mark and the retraction of remnants that may come before it.
 const stampsInWrite = 3
 
 // Outlook starts one from the present state.
@@ -105,7 +105,7 @@ func (o *Outlook) Apply(encoded []byte) error {
 	case coverCommand:
 		o.stamp(r.Stamp(), 1)
 		o.depend(r.Vector())
-	case lapseCommand, sweepCommand, reclaimCommand:
+	case lapseCommand, retractRemnantsCommand, reclaimCommand:
 		for r.Stamp(); r.More(); r.Blob() {
 			o.stamp(0, 1)
 		}

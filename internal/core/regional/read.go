@@ -112,7 +112,7 @@ func (m *Machine) Passed(past hlc.Vector) bool {
 // HasOrphan reports whether a key's agreed state has a write of this region's that the table lacks.
 func (m *Machine) HasOrphan(key []byte, agreed *table.Record) bool {
 	ours, own := m.Record(key), cell.Origin(m.region)
-	if agreed.Elements() == 0 { // which spares reading a large cart
+	if agreed.Elements() == 0 { // which spares reading a large hash
 		return m.data.orphansIn(agreed.Cell(""), ours.Cell("")).Has(own)
 	}
 	for _, part := range agreed.Beyond(ours) {
@@ -130,7 +130,7 @@ func (m *Machine) HasPassed(origin hlc.Region, epoch, through hlc.Timestamp) boo
 	if origin != m.region {
 		position.Closed = min(position.Closed, m.repair.Showable()[origin])
 	}
-	h := position.History(m.streams.lineages[origin])
+	h := position.ClosedLineage(m.streams.lineages[origin])
 	return h.epoch == epoch && h.closed >= through || slices.ContainsFunc(h.endings, func(e ending) bool { return e.epoch == epoch })
 }
 

@@ -33,8 +33,8 @@ type repairHeader struct {
 	// forked means that the operator's word was false, and that the new epoch began at a time which another
 	// region had already closed. The writes since then can never be streamed, so the machine takes no more.
 	forked bool
-	// seenFounding is the strong log's latest founding, as last noted.
-	seenFounding uint64
+	// seenUncleanTerm is the strong log's latest unclean recovery, as last noted.
+	seenUncleanTerm uint64
 
 	copy    copying
 	standIn standIn

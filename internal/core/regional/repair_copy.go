@@ -120,7 +120,7 @@ func (r *repair) applyBeginCopy(id uint64, saved []byte, rewinds Rewinds) Outcom
 	if rewinds.Any() {
 		r.noteLoss()
 	}
-	r.takeSeenFounding(saved)
+	r.takeSeenUncleanTerm(saved)
 	_, changeover := table.CutChangeover(saved)
 	r.data.changeover.Adopt(changeover)
 	r.stage(serving)

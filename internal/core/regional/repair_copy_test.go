@@ -99,7 +99,7 @@ func TestAMergeContinuesFromASourceThatHasGainedOnlyItsOwnStrays(t *testing.T) {
 		m := servingMachine(t, ap)
 		m.positions, m.clock = checkpointAt(100, 0).positions, 100
 		m.claimStrays()
-		m.Bootstrap(1, recovery.Doubt{Needed: 1})
+		m.Recovered(1, recovery.Doubt{Needed: 1})
 		m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
 		m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
 		later := checkpointAt(300, 0)
@@ -113,7 +113,7 @@ func TestAMergeContinuesFromASourceThatHasGainedOnlyItsOwnStrays(t *testing.T) {
 // The second checkpoint has one of the region's own writes, which nobody holds any more by the time that it resumes.
 func TestARegionThatResumesClaimsRowsAheadOfItsOwnStream(t *testing.T) {
 	m := servingMachine(t, ap)
-	m.Bootstrap(1, recovery.Doubt{Needed: 1})
+	m.Recovered(1, recovery.Doubt{Needed: 1})
 	m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
 	m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
 	later := checkpointAt(300, 0)
@@ -139,7 +139,7 @@ func TestAMergeThatIsGivenUpLeadsToNoMergeThatIsForbidden(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := servingMachine(t, ap)
 			m.positions, m.clock = checkpointAt(100, 0).positions, 100
-			m.Bootstrap(1, recovery.Doubt{Needed: 1})
+			m.Recovered(1, recovery.Doubt{Needed: 1})
 			m.positions[eu].Strays = 1
 			m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
 			if !m.merging() {
@@ -161,9 +161,9 @@ func TestAMergeUnderWayHasTheStraysOfItsSource(t *testing.T) {
 	source.positions[eu].Strays, source.reach[us].last = 1, 250
 	m := servingMachine(t, ap)
 	m.claimStrays()                           // so that it merges
-	m.Bootstrap(1, recovery.Doubt{Needed: 1}) // and into the table itself
+	m.Recovered(1, recovery.Doubt{Needed: 1}) // and into the table itself
 	m.Apply(BeginCopy(1, source.encoded(), Rewinds{}))
-	recovered := Position{Epoch: 300, Closed: 300}.History(m.Lineage(us).then(ending{closed: 200, final: true}))
+	recovered := Position{Epoch: 300, Closed: 300}.ClosedLineage(m.Lineage(us).then(ending{closed: 200, final: true}))
 	for strays, givenUp := range []bool{true, false} {
 		if m.RowsGivenUp(us, recovered, [...]Position{eu: {Strays: int64(strays)}, ap: m.Position(ap)}) != givenUp {
 			t.Errorf("if us has %d of eu's strays, the rows should count as given up: %v", strays, givenUp)
@@ -208,14 +208,15 @@ func TestDisksWithWritesThatWereGivenUpAndOthersThatWereNotCanBeRepaired(t *test
 	m.Apply(Cover(0, m.Closed()))
 	m.increment(t, "own", hlc.Vector{})
 	m.queues[us].Trim(m.clock)
-	m.Bootstrap(1, recovery.Doubt{Needed: 1})
+	m.Recovered(1, recovery.Doubt{Needed: 1})
 	if m.Apply(BeginCopy(1, saved, Rewinds{ap: true})); m.Outcome().Refused {
 		t.Error("no table can be copied, so the shard waits for an operator")
 	}
 }
 
-// This is why those disks wait. us and ap each delete a cart, and only one of them has seen its scarf. ap's deletion was given up and must
-// not return, and that of us must not be lost. So the scarf must end in one history and not in the other, but us's disks are the same in both.
+// This is why those disks wait. us and ap each delete a hash, and only one of them has seen its scarf. ap's deletion
+// was given up and must not return, and that of us must not be lost. So the scarf must end in one history and not in
+// the other, but us's disks are the same in both.
 func TestATableCannotTellADeletionThatWasGivenUpFromOneThatWasNot(t *testing.T) {
 	history := func(seesScarf hlc.Region) (disks []byte) {
 		in := [...]*Machine{servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)}
@@ -234,7 +235,7 @@ func TestATableCannotTellADeletionThatWasGivenUpFromOneThatWasNot(t *testing.T) 
 			pass(region, eu)
 		}
 		m := servingMachine(t, us) // which has lost its streams, and takes its writes back in a table
-		if m.copyFrom(t, in[eu]); m.table.Record([]byte("cart")).DeadBytes() == 0 || m.table.Record([]byte("cart")).Live(keytype.Cart) > 0 {
+		if m.copyFrom(t, in[eu]); m.table.Record([]byte("cart")).DeadBytes() == 0 || m.table.Record([]byte("cart")).Live(keytype.Hash) > 0 {
 			t.Fatal("the table lacks a deletion")
 		}
 		disks = m.save()

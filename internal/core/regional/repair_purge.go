@@ -110,7 +110,7 @@ func (r *repair) PurgeBound() hlc.Timestamp {
 
 // MissedPurge returns when the last purge began that another copy of an origin's stream has gone through, if this region
 // has neither done so nor fenced the stream for it. Otherwise it returns zero. A region that reconciles opens every gap anyway.
-func (r *repair) MissedPurge(origin hlc.Region, theirs History) (at hlc.Timestamp) {
+func (r *repair) MissedPurge(origin hlc.Region, theirs ClosedLineage) (at hlc.Timestamp) {
 	position := r.streams.positions[origin]
 	ours := position.Named(r.streams.lineages[origin])
 	if origin == r.region || r.Reconciling() || !theirs.Continues(ours) {
@@ -125,7 +125,7 @@ func (r *repair) MissedPurge(origin hlc.Region, theirs History) (at hlc.Timestam
 }
 
 // HistoriesIn returns those that the streams bear in the checkpoint with this header.
-func HistoriesIn(saved []byte) (histories [hlc.Regions]History) {
+func HistoriesIn(saved []byte) (histories [hlc.Regions]ClosedLineage) {
 	from, _ := decodeSource(saved) // no copy begins from one that is unreadable
 	for origin, position := range from.streams {
 		histories[origin] = position.Named(from.lineages[origin])
@@ -169,7 +169,7 @@ func (r *repair) endRewrite(copied *Lineage) {
 
 // HoldsRewritten reports whether an origin's stream here has a record as it was before a purge that another copy of
 // the stream knows of. That copy bears a history. If it is the origin's own, pending is its RewrittenFrom.
-func (s *streams) HoldsRewritten(origin hlc.Region, theirs History, pending hlc.Timestamp) bool {
+func (s *streams) HoldsRewritten(origin hlc.Region, theirs ClosedLineage, pending hlc.Timestamp) bool {
 	ours := s.positions[origin].Named(s.lineages[origin])
 	from := cmp.Or(theirs.rewrittenFrom(ours), pending)
 	return from != 0 && theirs.Continues(ours) && s.LastWrite(origin) >= from
@@ -209,7 +209,7 @@ func (r *repair) applyPurge(command *wire.Reader) Outcome {
 	if number <= max(r.vetted, r.purge.number) {
 		return refused
 	}
-	r.Bootstrap(r.streams.term, recovery.Doubt{Needed: 1})
+	r.Recovered(r.streams.term, recovery.Doubt{Needed: 1})
 	r.abandonCopy()
 	r.purge = purge{step: awaitingAnswers, number: number, lost: lost, bound: bound, followed: r.followed()}
 	return Outcome{}

@@ -9,7 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// A log that is bootstrapped with a doubt may have lost writes that clients have seen. The machine then
+// A log that is recovered with a doubt may have lost writes that clients have seen. The machine then
 // reconciles: it serves nothing and stamps nothing until the doubt has ended, in one of two ways.
 //
 //   - Both other regions fence off its old history and say how much of its stream they hold, and it takes that back.
@@ -26,8 +26,8 @@ func (r *repair) Doubt() recovery.Doubt { return r.doubt }
 // Forked reports whether the machine has stopped for good, as Halt says.
 func (r *repair) Forked() bool { return r.forked }
 
-// Bootstrap implements consensus.Machine. Without a doubt nothing was lost, and it is only a new term.
-func (r *repair) Bootstrap(term uint64, doubt recovery.Doubt) {
+// Recovered implements consensus.Machine. Without a doubt nothing was lost, and it is only a new term.
+func (r *repair) Recovered(term uint64, doubt recovery.Doubt) {
 	r.data.RevokeView()
 	r.streams.beginTerm(term)
 	if !r.Reconciling() && !doubt.None() {
@@ -39,24 +39,24 @@ func (r *repair) Bootstrap(term uint64, doubt recovery.Doubt) {
 	r.doubt = r.doubt.And(doubt)
 }
 
-// Found implements consensus.Machine. A regional log hears of an operator's word from Trust instead.
-func (r *repair) Found(uint64, recovery.Doubt, []uint64) {}
+// RecoveredUncleanly implements consensus.Machine. A regional log hears of an operator's word from Trust instead.
+func (r *repair) RecoveredUncleanly(uint64, recovery.Doubt, []uint64) {}
 
-// NoteFounding encodes the command that notes a founding of the strong log.
-func NoteFounding(founding uint64) []byte {
-	w := wire.Writer{Bytes: []byte{seenFoundingCommand}}
-	w.Uint(founding)
+// NoteUncleanTerm encodes the command that notes an unclean recovery of the strong log.
+func NoteUncleanTerm(uncleanTerm uint64) []byte {
+	w := wire.Writer{Bytes: []byte{seenUncleanTermCommand}}
+	w.Uint(uncleanTerm)
 	return w.Bytes
 }
 
-// SeenFounding returns the founding that was last noted, here or in a table that has been copied since, or zero.
-func (r *repair) SeenFounding() uint64 { return r.seenFounding }
+// SeenUncleanTerm returns the unclean recovery that was last noted, here or in a table that has been copied since, or zero.
+func (r *repair) SeenUncleanTerm() uint64 { return r.seenUncleanTerm }
 
-// takeSeenFounding takes the founding in the header of a checkpoint whose rows are about to come.
-func (r *repair) takeSeenFounding(saved []byte) {
+// takeSeenUncleanTerm takes the unclean recovery in the header of a checkpoint whose rows are about to come.
+func (r *repair) takeSeenUncleanTerm(saved []byte) {
 	var source header
 	source.decode(wire.NewReader(saved))
-	r.seenFounding = cmp.Or(source.seenFounding, r.seenFounding)
+	r.seenUncleanTerm = cmp.Or(source.seenUncleanTerm, r.seenUncleanTerm)
 }
 
 // Fence encodes the command by which a region answers another that is reconciling. It refuses from then on
@@ -81,11 +81,13 @@ func (r *repair) applyFence(origin hlc.Region, through hlc.Timestamp) {
 
 // Resume encodes the command that ends reconciling. It holds only in the term in which the other regions answered.
 // Fence is what the strong log then had for this region.
-func Resume(term uint64, fence hlc.Timestamp) []byte { return ResumeAfter(term, fence, History{}) }
+func Resume(term uint64, fence hlc.Timestamp) []byte {
+	return ResumeAfter(term, fence, ClosedLineage{})
+}
 
 // ResumeAfter is Resume for a region whose stream may have gone further, in a history that only the strong log remembers.
 // The new epoch then follows that history, which could otherwise not be told from a rival that had given this one up.
-func ResumeAfter(term uint64, fence hlc.Timestamp, remembered History) []byte {
+func ResumeAfter(term uint64, fence hlc.Timestamp, remembered ClosedLineage) []byte {
 	w := wire.Writer{Bytes: []byte{resumeCommand}}
 	w.Fixed(term)
 	w.Stamp(fence)
@@ -93,7 +95,7 @@ func ResumeAfter(term uint64, fence hlc.Timestamp, remembered History) []byte {
 	return w.Bytes
 }
 
-func (r *repair) applyResume(term uint64, fence hlc.Timestamp, remembered History) {
+func (r *repair) applyResume(term uint64, fence hlc.Timestamp, remembered ClosedLineage) {
 	if term == r.streams.term && r.Reconciling() && !r.Tainted() {
 		rewrittenFrom := r.RewrittenFrom()
 		r.purge.step = notPurging
@@ -101,8 +103,8 @@ func (r *repair) applyResume(term uint64, fence hlc.Timestamp, remembered Histor
 		r.dropStandIn() // which lacks whatever has been taken back
 		r.claimRowsAhead(r.region)
 		own := &r.streams.positions[r.region]
-		named := History{Lineage: r.streams.lineages[r.region].value(), epoch: own.Epoch}
-		if remembered.Continues(r.streams.History(r.region)) && !named.Continues(remembered) {
+		named := ClosedLineage{Lineage: r.streams.lineages[r.region].value(), epoch: own.Epoch}
+		if remembered.Continues(r.streams.ClosedLineage(r.region)) && !named.Continues(remembered) {
 			own.Epoch, r.streams.lineages[r.region] = remembered.epoch, &remembered.Lineage // as for a stream that was taken back only in part
 		}
 		r.beginEpoch(0, ending{final: true, rewrittenFrom: rewrittenFrom})

@@ -130,7 +130,7 @@ func (r *repair) beginRedo() {
 		}
 		h.kept[origin] = hlc.Max
 		if r.copy.rewinds[origin] {
-			shared, known := theirs.History(from.lineages[origin]).keptOf(r.streams.History(origin))
+			shared, known := theirs.ClosedLineage(from.lineages[origin]).keptOf(r.streams.ClosedLineage(origin))
 			if !known {
 				return
 			}
@@ -147,7 +147,7 @@ func (r *repair) beginRedo() {
 
 // keptOf returns how far two histories have the same writes, if a recovery in this one gave up the rest of the other,
 // and no purge has rewritten any.
-func (h History) keptOf(other History) (through hlc.Timestamp, known bool) {
+func (h ClosedLineage) keptOf(other ClosedLineage) (through hlc.Timestamp, known bool) {
 	depth, known := h.shared(other)
 	if !known || !h.GaveUp(other) {
 		return 0, false

@@ -48,8 +48,8 @@ func decodeReach(r *wire.Reader) reach {
 
 // hasEntered reports whether an origin's stream is in the epoch of some rows, or has gone through it.
 func (h *streamsHeader) hasEntered(origin hlc.Region, rows reach) bool {
-	stream := History{Lineage: h.lineages[origin].value(), epoch: h.positions[origin].Epoch}
-	return rows.lineage == nil || stream.Continues(History{Lineage: rows.lineage.value(), epoch: rows.epoch})
+	stream := ClosedLineage{Lineage: h.lineages[origin].value(), epoch: h.positions[origin].Epoch}
+	return rows.lineage == nil || stream.Continues(ClosedLineage{Lineage: rows.lineage.value(), epoch: rows.epoch})
 }
 
 // reachOf returns how far a table goes in an origin's writes, in a form that means the same in any region.
@@ -76,12 +76,12 @@ func (r *repair) extendReach(origin hlc.Region, rows reach) {
 // RowsGivenUp reports whether a recovery in another region's history of an origin went on without writes that this table has ahead of
 // that stream. The origin copies such writes before it resumes, and so does whoever follows it. But it hears of them only as
 // strays, from the disks that answer it. So they were kept if they were claimed, and that region has copied that claim.
-func (r *repair) RowsGivenUp(origin hlc.Region, theirs History, source [hlc.Regions]Position) bool {
+func (r *repair) RowsGivenUp(origin hlc.Region, theirs ClosedLineage, source [hlc.Regions]Position) bool {
 	rows, closed := r.reachIn(origin), r.streams.positions[origin].Closed
 	if rows.last <= closed || r.ahead[origin] <= closed && !r.HasStraysBeyond(source) && !r.hasOtherClaim(source[r.region]) {
 		return false
 	}
-	return theirs.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.History(rows.lineage))
+	return theirs.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.ClosedLineage(rows.lineage))
 }
 
 // hasOtherClaim reports whether a region's count of this one's strays ends with a claim that these disks have not made.
@@ -92,20 +92,20 @@ func (r *repair) hasOtherClaim(theirs Position) bool {
 
 // GivenUpBy reports whether a recovery in a history of an origin's stream went on without something that this machine holds of it.
 // Rows that are ahead of the stream may have been kept as strays, but a history alone does not show that.
-func (r *repair) GivenUpBy(origin hlc.Region, later History) bool {
-	ours, rows := r.streams.History(origin), r.reachIn(origin)
+func (r *repair) GivenUpBy(origin hlc.Region, later ClosedLineage) bool {
+	ours, rows := r.streams.ClosedLineage(origin), r.reachIn(origin)
 	if ours.Continues(later) {
 		return false
 	}
 	// Rows that the stream has brought are judged with it. Their own epoch may be too old for either history to remember.
 	inStream := rows.last <= ours.closed && r.streams.hasEntered(origin, rows)
-	return later.GaveUp(ours) || !inStream && later.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.History(rows.lineage))
+	return later.GaveUp(ours) || !inStream && later.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.ClosedLineage(rows.lineage))
 }
 
 // KeepsAllFor reports whether a region at these positions has every write of an origin's that is here, and that a later history kept.
 // It says no if this history has had a recovery of its own since the two parted, for nothing then shows which is the later.
-func (r *repair) KeepsAllFor(origin hlc.Region, later History, source [hlc.Regions]Position) bool {
-	ours, theirs, queue := r.streams.History(origin), source[origin].Closed, r.streams.queues[origin]
+func (r *repair) KeepsAllFor(origin hlc.Region, later ClosedLineage, source [hlc.Regions]Position) bool {
+	ours, theirs, queue := r.streams.ClosedLineage(origin), source[origin].Closed, r.streams.queues[origin]
 	depth, known := later.shared(ours)
 	if !known || depth == later.depth() || ours.GaveUp(later) || r.HasStraysBeyond(source) {
 		return false
@@ -139,8 +139,8 @@ func (r *repair) HasStraysBeyond(source [hlc.Regions]Position) (has bool) {
 // The leader went by a report, which may be older than the checkpoint.
 func (r *repair) fits(from source, rewinds Rewinds) bool {
 	for origin := range hlc.Region(hlc.Regions) {
-		theirs := from.streams[origin].History(from.lineages[origin])
-		if r.Reconciling() && !rewinds[origin] && theirs.GaveUp(r.streams.History(origin)) {
+		theirs := from.streams[origin].ClosedLineage(from.lineages[origin])
+		if r.Reconciling() && !rewinds[origin] && theirs.GaveUp(r.streams.ClosedLineage(origin)) {
 			return false
 		}
 	}

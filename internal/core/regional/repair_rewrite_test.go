@@ -7,7 +7,8 @@ import (
 	"github.com/quayside/tidemark/internal/model/keytype"
 )
 
-// The cart's fields had not reached us when ap was struck. A strong write that has been given up removed them, so ap's DEL found none.
+// The hash's fields had not reached us when ap was struck. A strong write that has been given up removed them, so ap's
+// DEL found none.
 func TestADeletionThatAPurgeBringsBackTakesFieldsThatItsSourceLacks(t *testing.T) {
 	for name, rewinds := range map[string]Rewinds{"alone": {}, "with a rewind": {us: true}} {
 		t.Run(name, func(t *testing.T) {
@@ -35,7 +36,7 @@ func TestADeletionThatAPurgeBringsBackTakesFieldsThatItsSourceLacks(t *testing.T
 			}
 			pass(m, third)
 			for _, in := range []*Machine{m, third} {
-				if fields := in.Record(key).Live(keytype.Cart); fields != 0 || !in.Serving() {
+				if fields := in.Record(key).Live(keytype.Hash); fields != 0 || !in.Serving() {
 					t.Errorf("region %d has %d fields, and Serving is %v", in.region, fields, in.Serving())
 				}
 			}

@@ -30,7 +30,8 @@ type staging struct {
 	// needsOwnRows means that the first table's rows have yet to come, from the one named ownNext on.
 	needsOwnRows bool
 	ownNext      []byte
-	// collected is the second table's, as of the last checkpoint. Between a cart's first row and its next, nothing else has its past.
+	// collected is the second table's, as of the last checkpoint. Between a hash's first row and its next, nothing else
+	// has its past.
 	collected hlc.Vector
 }
 

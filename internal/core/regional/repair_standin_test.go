@@ -90,8 +90,8 @@ func TestAStagedMergeThatIsGivenUpLeavesNothing(t *testing.T) {
 	}
 }
 
-// A cart's first row has its past and no cell, so the staged table holds nothing of the key until the next row comes.
-func TestAStagedMergeKeepsACartsPastBetweenTwoOfItsRows(t *testing.T) {
+// A hash's first row has its past and no cell, so the staged table holds nothing of the key until the next row comes.
+func TestAStagedMergeKeepsThePastOfAHashBetweenTwoOfItsRows(t *testing.T) {
 	for name, between := range map[string]func(m *Machine, saved []byte) *Machine{
 		"a restart": func(m *Machine, _ []byte) *Machine { return m.restarted(t) },
 		"a new transfer and a restart": func(m *Machine, saved []byte) *Machine {
@@ -119,8 +119,8 @@ func TestAStagedMergeKeepsACartsPastBetweenTwoOfItsRows(t *testing.T) {
 		m = between(m, saved)
 		m.Apply(CopyOwnRows(1, transfer.Page{Rows: rows[1]}))
 		m.Apply(CopyRows(1, ids))
-		if cart := m.Record([]byte("cart")); m.Copying() || m.StandsIn() || cart.Live(keytype.Cart) != 1 || !written.Within(cart.Vector()) {
-			t.Errorf("after %s, the cart has %d fields and the past %v, though it was written at %v", name, cart.Live(keytype.Cart), cart.Vector(), written)
+		if cart := m.Record([]byte("cart")); m.Copying() || m.StandsIn() || cart.Live(keytype.Hash) != 1 || !written.Within(cart.Vector()) {
+			t.Errorf("after %s, the cart has %d fields and the past %v, though it was written at %v", name, cart.Live(keytype.Hash), cart.Vector(), written)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func TestAWriteOffStopsABatchThatWasOnItsWayIntoTheLog(t *testing.T) {
 	}
 }
 
-// A member that has yet to hear of the founding could otherwise publish a lost write behind the vetting's back.
+// A member that has yet to hear of the unclean recovery could otherwise publish a lost write behind the vetting's back.
 func TestARegionThatWasWrittenOffPublishesOnlyFromAStateThatKnowsOfThat(t *testing.T) {
 	m := servingMachine(t, ap)
 	publishes := func(writtenOff uint64) bool {

@@ -11,7 +11,7 @@ import (
 const coldPairs, coldElements = 20, 10
 
 // foldingColdCollections returns ap with nothing cached, just after its switch to a span. Both it and the span have
-// elements of the same carts and threads, and the span's entries fall before its own.
+// elements of the same hashes and Redis streams, and the span's entries fall before its own.
 func foldingColdCollections(t *testing.T) *Machine {
 	sender, silent, receiver := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
 	sender.Apply(Cover(1.8e15, hlc.Vector{}))
@@ -73,7 +73,7 @@ func TestAColdCollectionIsFoldedWithoutASearchForEachElement(t *testing.T) {
 	}
 }
 
-func TestAThreadIsFoldedWithoutReadingItsEntries(t *testing.T) {
+func TestARedisStreamIsFoldedWithoutReadingItsEntries(t *testing.T) {
 	m := foldingColdCollections(t)
 	before := m.Waits()
 	for key := range coldPairs {

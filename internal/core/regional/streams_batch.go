@@ -118,8 +118,8 @@ func (s *streams) admits(batch Batch, reconciling bool) bool {
 		return true
 	}
 	// To go on from writes that were given up would hide them from every later comparison.
-	theirs := Position{Epoch: batch.Epoch, Closed: batch.Closed}.History(batch.Lineage)
-	return batch.Lineage != nil && !(reconciling && theirs.GaveUp(s.History(batch.Origin)))
+	theirs := Position{Epoch: batch.Epoch, Closed: batch.Closed}.ClosedLineage(batch.Lineage)
+	return batch.Lineage != nil && !(reconciling && theirs.GaveUp(s.ClosedLineage(batch.Origin)))
 }
 
 // extend adds to a stream the part of a batch that lies beyond it, and reports whether that had any write.

@@ -81,7 +81,7 @@ func (l *Lineage) then(last ending) *Lineage {
 	return &Lineage{old.forgotten + excess, endings}
 }
 
-// NeverRecovered reports whether the stream is still in the epoch that its founding began. Its origin has then never
+// NeverRecovered reports whether the stream is still in the epoch that its unclean recovery began. Its origin has then never
 // gone on from disks that may have lost anything.
 func (l *Lineage) NeverRecovered() bool {
 	whole := l.value()
@@ -115,16 +115,16 @@ func DecodeLineage(r *wire.Reader) *Lineage {
 	return l
 }
 
-// History is the way by which a stream came to where it is closed.
-type History struct {
+// ClosedLineage is the way by which a stream came to where it is closed.
+type ClosedLineage struct {
 	Lineage
 	epoch, closed hlc.Timestamp
 }
 
-// History returns that of a stream at this position. A backlog bears its sender's
+// ClosedLineage returns that of a stream at this position. A backlog bears its sender's
 // epoch, so this leaves out the epochs that the stream has yet to reach.
-func (p Position) History(lineage *Lineage) History {
-	h := History{lineage.value(), p.Epoch, p.Closed}
+func (p Position) ClosedLineage(lineage *Lineage) ClosedLineage {
+	h := ClosedLineage{lineage.value(), p.Epoch, p.Closed}
 	if index := slices.IndexFunc(h.endings, func(e ending) bool { return e.closed >= p.Closed }); index >= 0 {
 		h.epoch, h.endings = h.endings[index].epoch, h.endings[:index]
 	}
@@ -132,49 +132,51 @@ func (p Position) History(lineage *Lineage) History {
 }
 
 // Named is like History, but goes as far as the epoch that the stream bears, even if it has yet to reach that.
-func (p Position) Named(lineage *Lineage) History { return History{lineage.value(), p.Epoch, p.Closed} }
+func (p Position) Named(lineage *Lineage) ClosedLineage {
+	return ClosedLineage{lineage.value(), p.Epoch, p.Closed}
+}
 
 // Lineage returns that of an origin's stream here.
 func (s *streams) Lineage(origin hlc.Region) *Lineage { return s.lineages[origin] }
 
-// History returns that of an origin's stream here.
-func (s *streams) History(origin hlc.Region) History {
-	return s.positions[origin].History(s.lineages[origin])
+// ClosedLineage returns that of an origin's stream here.
+func (s *streams) ClosedLineage(origin hlc.Region) ClosedLineage {
+	return s.positions[origin].ClosedLineage(s.lineages[origin])
 }
 
 // HistoryAt returns that of an origin's stream here, as far as a time in it.
-func (s *streams) HistoryAt(origin hlc.Region, through hlc.Timestamp) History {
-	return Position{Epoch: s.positions[origin].Epoch, Closed: through}.History(s.lineages[origin])
+func (s *streams) HistoryAt(origin hlc.Region, through hlc.Timestamp) ClosedLineage {
+	return Position{Epoch: s.positions[origin].Epoch, Closed: through}.ClosedLineage(s.lineages[origin])
 }
 
 // NewsFor returns the history of an origin's stream as far as a time in it, unless one that is known already covers that.
 //
 // A time in the oldest epoch that is remembered here may be in one that a later history has forgotten. So the known
 // history is also compared with the whole stream, lest it be replaced by its own distant past.
-func (s *streams) NewsFor(known History, origin hlc.Region, through hlc.Timestamp) (news History, isNews bool) {
+func (s *streams) NewsFor(known ClosedLineage, origin hlc.Region, through hlc.Timestamp) (news ClosedLineage, isNews bool) {
 	news = s.HistoryAt(origin, through)
-	return news, through != 0 && !known.Continues(news) && !known.Continues(s.History(origin))
+	return news, through != 0 && !known.Continues(news) && !known.Continues(s.ClosedLineage(origin))
 }
 
 // Epoch returns the one that the history has come to.
-func (h History) Epoch() hlc.Timestamp { return h.epoch }
+func (h ClosedLineage) Epoch() hlc.Timestamp { return h.epoch }
 
 // Encode writes the history.
-func (h History) Encode(w *wire.Writer) {
+func (h ClosedLineage) Encode(w *wire.Writer) {
 	h.Lineage.Encode(w)
 	w.Stamp(h.epoch)
 	w.Stamp(h.closed)
 }
 
 // DecodeHistory reads what Encode wrote.
-func DecodeHistory(r *wire.Reader) History {
-	return History{DecodeLineage(r).value(), r.Stamp(), r.Stamp()}
+func DecodeHistory(r *wire.Reader) ClosedLineage {
+	return ClosedLineage{DecodeLineage(r).value(), r.Stamp(), r.Stamp()}
 }
 
 // depth counts the epochs before the present one.
-func (h History) depth() int { return h.forgotten + len(h.endings) }
+func (h ClosedLineage) depth() int { return h.forgotten + len(h.endings) }
 
-func (h History) epochAt(depth int) hlc.Timestamp {
+func (h ClosedLineage) epochAt(depth int) hlc.Timestamp {
 	if depth == h.depth() {
 		return h.epoch
 	}
@@ -182,7 +184,7 @@ func (h History) epochAt(depth int) hlc.Timestamp {
 }
 
 // shared returns the depth of the last epoch that two histories have in common, unless one has forgotten it.
-func (h History) shared(other History) (depth int, known bool) {
+func (h ClosedLineage) shared(other ClosedLineage) (depth int, known bool) {
 	for depth = min(h.depth(), other.depth()); depth >= max(h.forgotten, other.forgotten); depth-- {
 		if h.epochAt(depth) == other.epochAt(depth) {
 			return depth, true
@@ -192,14 +194,14 @@ func (h History) shared(other History) (depth int, known bool) {
 }
 
 // Continues reports whether this history is in the other's epoch, or went through it.
-func (h History) Continues(other History) bool {
+func (h ClosedLineage) Continues(other ClosedLineage) bool {
 	depth, known := h.shared(other)
 	return known && depth == other.depth()
 }
 
 // GaveUp reports whether a recovery in this history went on without some of the other.
 // If each gave up the other, neither recovery knew of its rival, and the histories alone cannot say which came later.
-func (h History) GaveUp(other History) bool {
+func (h ClosedLineage) GaveUp(other ClosedLineage) bool {
 	depth, known := h.shared(other)
 	if !known {
 		return other.closed > 0 && h.depth() >= other.depth()
@@ -212,14 +214,14 @@ func (h History) GaveUp(other History) bool {
 }
 
 // RecoveredSince reports whether this history has a recovery that the other never heard of, whatever that kept.
-func (h History) RecoveredSince(other History) bool {
+func (h ClosedLineage) RecoveredSince(other ClosedLineage) bool {
 	other.closed = hlc.Max
 	return h.GaveUp(other)
 }
 
 // rewrittenFrom returns the time from which purges in this history have rewritten a stream that bears the other's
 // epoch, or zero if none has.
-func (h History) rewrittenFrom(other History) hlc.Timestamp {
+func (h ClosedLineage) rewrittenFrom(other ClosedLineage) hlc.Timestamp {
 	if !h.Continues(other) {
 		return 0
 	}

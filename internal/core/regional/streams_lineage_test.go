@@ -7,14 +7,14 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-func historyOf(epoch, closed hlc.Timestamp, endings ...ending) History {
+func historyOf(epoch, closed hlc.Timestamp, endings ...ending) ClosedLineage {
 	lineage := (*Lineage)(nil).then(ending{final: true})
 	for _, e := range endings {
 		lineage = lineage.then(e)
 	}
 	var w wire.Writer
 	lineage.Encode(&w)
-	return Position{Epoch: epoch, Closed: closed}.History(DecodeLineage(wire.NewReader(w.Bytes)))
+	return Position{Epoch: epoch, Closed: closed}.ClosedLineage(DecodeLineage(wire.NewReader(w.Bytes)))
 }
 
 // Every history begins in epoch 10.
@@ -25,11 +25,11 @@ func TestWhichHistoryGaveUpWhich(t *testing.T) {
 		many = append(many, ending{10 + epoch, 10 + epoch, false, 0})
 	}
 	for name, test := range map[string]struct {
-		first, second             History
+		first, second             ClosedLineage
 		firstGaveUp, secondGaveUp bool
 	}{
 		"the same epoch":                      {recovered, historyOf(60, 70, ending{10, 50, true, 0}), false, false},
-		"empty disks":                         {recovered, Position{}.History(nil), false, false},
+		"empty disks":                         {recovered, Position{}.ClosedLineage(nil), false, false},
 		"a snapshot of what was kept":         {recovered, historyOf(10, 50), false, false},
 		"a snapshot of more":                  {recovered, historyOf(10, 51), true, false},
 		"more than an operator vouched for":   {historyOf(60, 90, ending{10, 50, false, 0}), historyOf(10, 51), false, false},
@@ -38,7 +38,7 @@ func TestWhichHistoryGaveUpWhich(t *testing.T) {
 		"a trusted restart with fast clocks":  {recovered, historyOf(900, 950, ending{10, 50, false, 0}), true, false},
 		"two recoveries that never met":       {recovered, historyOf(900, 950, ending{10, 40, true, 0}), true, true},
 		"a snapshot from too long ago":        {historyOf(200, 210, many...), historyOf(10, 11), true, false},
-		"empty disks, and a lineage too long": {historyOf(200, 210, many...), Position{}.History(nil), false, false},
+		"empty disks, and a lineage too long": {historyOf(200, 210, many...), Position{}.ClosedLineage(nil), false, false},
 	} {
 		if first, second := test.first.GaveUp(test.second), test.second.GaveUp(test.first); first != test.firstGaveUp || second != test.secondGaveUp {
 			t.Errorf("%s: the first gave up the second: %v, and the second the first: %v", name, first, second)
@@ -56,8 +56,8 @@ func TestAnOldLastWriteIsNotTakenForOneThatWasGivenUp(t *testing.T) {
 	m := New(us, nil, 0)
 	m.lineages[us], m.lastRevealed[us] = lineage, 10
 	m.positions[us].Epoch, m.positions[us].Closed = 100*epochs+1, 100*epochs+50
-	after := func(kept hlc.Timestamp) History {
-		return Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.History(lineage.then(ending{100*epochs + 1, kept, true, 0}))
+	after := func(kept hlc.Timestamp) ClosedLineage {
+		return Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.ClosedLineage(lineage.then(ending{100*epochs + 1, kept, true, 0}))
 	}
 	if m.GivenUpBy(us, after(100*epochs+50)) {
 		t.Error("a recovery that kept all of the stream makes the disks outdated")
@@ -77,7 +77,7 @@ func TestAnOldTokenDoesNotReplaceALaterHistory(t *testing.T) {
 	m := New(us, nil, 0)
 	m.lineages[us] = lineage
 	m.positions[us].Epoch, m.positions[us].Closed = 100*epochs+1, 100*epochs+50
-	later := Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.History(lineage.then(ending{100*epochs + 1, 100*epochs + 50, true, 0}))
+	later := Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.ClosedLineage(lineage.then(ending{100*epochs + 1, 100*epochs + 50, true, 0}))
 	if news, isNews := m.NewsFor(later, us, 10); isNews {
 		t.Errorf("the history that came to epoch %d is replaced by one that came to %d", later.Epoch(), news.Epoch())
 	}

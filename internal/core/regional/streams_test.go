@@ -120,7 +120,7 @@ func TestAWriteDependsOnAllThatThoseTakenBackDid(t *testing.T) {
 	lost.Apply(Receive(witness.batchFor(lost)))
 	effect := lost.increment(t, "effect", cause)
 
-	recovering.Bootstrap(1, recovery.Doubt{Needed: 1})
+	recovering.Recovered(1, recovery.Doubt{Needed: 1})
 	recovering.Apply(Receive(witness.batchFor(recovering)))
 	recovering.Apply(Receive(lost.batchFor(recovering)))
 	recovering.Apply(Cover(0, cause))

@@ -10,12 +10,12 @@ import "github.com/quayside/tidemark/internal/model/hlc"
 type secondCopy struct {
 	// lastShared is the last write that it saw committed by two voters.
 	lastShared hlc.Timestamp
-	// founding is the latest of a lone voter whose inherited writes are known to be on a second disk.
-	founding uint64
+	// uncleanTerm is the latest of a lone voter whose inherited writes are known to be on a second disk.
+	uncleanTerm uint64
 }
 
 func (r *Replica) mayHaveOnlyCopy() bool {
-	return r.regionalLog.Alone() && r.secondCopy.founding != r.regionalLog.Foundings()[0]
+	return r.regionalLog.Alone() && r.secondCopy.uncleanTerm != r.regionalLog.UncleanTerms()[0]
 }
 
 func (r *Replica) noteSecondCopy() {
@@ -25,6 +25,6 @@ func (r *Replica) noteSecondCopy() {
 	case !r.regionalLog.Alone():
 		r.secondCopy.lastShared = last
 	case last == r.secondCopy.lastShared || r.exchange.Exported(last):
-		r.secondCopy.founding = r.regionalLog.Foundings()[0]
+		r.secondCopy.uncleanTerm = r.regionalLog.UncleanTerms()[0]
 	}
 }

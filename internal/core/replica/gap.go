@@ -54,7 +54,7 @@ func (r *Replica) seesAcrossGap(request *command.Request) bool {
 
 // followsAcrossGap reports whether a request's cursor could pass the place of an entry that is only in the agreed state.
 func (r *Replica) followsAcrossGap(request *command.Request) bool {
-	if request.Operation != command.ThreadFollow {
+	if request.Operation != command.RedisStreamFollow {
 		return false
 	}
 	_, anyOpen := r.regional.Gaps()
@@ -92,7 +92,7 @@ func (r *Replica) gapMayHide(request *command.Request) bool {
 		return r.regional.HasOrphan(request.Key, theirs)
 	case !ours.Cell("").Includes(theirs.Cell("")):
 		return true
-	case theirs.Elements() == 0: // not even deleted ones, which spares reading a large cart
+	case theirs.Elements() == 0: // not even deleted ones, which spares reading a large hash
 		return false
 	case !costlyToCompare(theirs, ours):
 		return len(theirs.Beyond(ours)) > 0

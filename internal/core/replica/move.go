@@ -80,7 +80,7 @@ func (r *Replica) Close() {
 
 // AgreedMap implements directory.Register.
 func (r *Replica) AgreedMap() (version uint64, encoded []byte) {
-	if !r.strongLog.CaughtUp() { // a bootstrap's proposer applies entries that may yet be dropped
+	if !r.strongLog.CaughtUp() { // a recovery's proposer applies entries that may yet be dropped
 		return 0, nil
 	}
 	return r.agreed.Map()

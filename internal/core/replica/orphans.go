@@ -11,15 +11,16 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// A strong log that is founded again may have lost a write whose publication survives, in any region. The offer of
+// A strong log that is recovered uncleanly may have lost a write whose publication survives, in any region. The offer of
 // any strong request must bring that write, so that the request comes after it, and the key is marked (see agreed/orphans.go). So:
 //
-//  1. Each region that serves gives the strong log an account, which says where its stream ended after the founding.
+//  1. Each region that serves gives the strong log an account, which says where its stream ended after the unclean recovery.
 //  2. A strong request waits until its region has every stream that far, and hides no lost write to its key.
 //
-// A region need not have recovered to hold such a write, since one machine there may have had the entry. So every region is
-// waited for, also one that is cut off. No clock says which writes are from before the founding.
-// An operator's word that shows the founding to have lost nothing ends the wait, and a region that is struck is written off (see writeoff.go).
+// A region need not have recovered to hold such a write, since one machine there may have had the entry. So every
+// region is waited for, also one that is cut off. No clock says which writes are from before the unclean recovery. An
+// operator's word that shows the unclean recovery to have lost nothing ends the wait, and a region that is struck is
+// written off (see writeoff.go).
 
 var errOrphansAwaited = command.Errorf(command.NoQuorum,
 	"the strong log may have lost entries, and a strong request must wait until every region has sent what it holds; retry, or run tidemark status")
@@ -27,7 +28,7 @@ var errOrphansAwaited = command.Errorf(command.NoQuorum,
 // mayLackStrongOrphan reports whether a strong request could overtake a write that the strong log has lost, and that survives in
 // a stream which this region has yet to reveal. Its offer would not bring that write, and so would not mark the key.
 func (r *Replica) mayLackStrongOrphan(key []byte, theirs *table.Record) bool {
-	if founding, _ := r.agreed.Accounts(); founding == 0 {
+	if uncleanTerm, _ := r.agreed.Accounts(); uncleanTerm == 0 {
 		return false
 	}
 	r.forgetOutdatedSifting()
@@ -66,20 +67,21 @@ func (r *Replica) unsearched() (origins []hlc.Region) {
 	return origins
 }
 
-// trustFounding tells the strong log of an operator's word for this machine's disk, if that came too late for the founding.
-func (r *Replica) trustFounding() {
+// trustUncleanRecovery tells the strong log of an operator's word for this machine's disk, if that came too late for
+// the unclean recovery.
+func (r *Replica) trustUncleanRecovery() {
 	life := r.strongLog.Life()
-	if r.trustingFounding || !r.strongLog.Trusted() || !r.strongLog.CaughtUp() || !r.agreed.AwaitsTrust(life) {
+	if r.trustingUncleanRecovery || !r.strongLog.Trusted() || !r.strongLog.CaughtUp() || !r.agreed.AwaitsTrust(life) {
 		return
 	}
-	r.trustingFounding = true
-	r.submitInBackground(recoveryWork, r.strongLog, agreed.Trust(life), func(bool) { r.trustingFounding = false })
+	r.trustingUncleanRecovery = true
+	r.submitInBackground(recoveryWork, r.strongLog, agreed.Trust(life), func(bool) { r.trustingUncleanRecovery = false })
 }
 
 // accounted returns how far the accounts of each region's stream go.
 func (r *Replica) accounted() (through hlc.Vector) {
-	founding, accounts := r.agreed.Accounts()
-	if founding == 0 {
+	uncleanTerm, accounts := r.agreed.Accounts()
+	if uncleanTerm == 0 {
 		return through
 	}
 	for origin := range hlc.Region(hlc.Regions) {
@@ -108,20 +110,20 @@ func (r *Replica) awaitsAccount(origin hlc.Region) bool {
 }
 
 func (r *Replica) awaitsFirsthand(origin hlc.Region) bool {
-	founding, accounts := r.agreed.Accounts()
+	uncleanTerm, accounts := r.agreed.Accounts()
 	account := accounts[origin]
-	return founding != 0 && (account == agreed.Account{} || !r.regional.HasPassed(origin, account.Epoch, account.Through))
+	return uncleanTerm != 0 && (account == agreed.Account{} || !r.regional.HasPassed(origin, account.Epoch, account.Through))
 }
 
 // giveAccount is for the leader of a region that serves. It gives another if the region has since lost the epoch that the last one named.
 //
 // It first commits an entry, since a leader that has been deposed would not know of the latest publications.
 func (r *Replica) giveAccount() {
-	if r.accounting || r.mustNoteFounding() || !r.awaitsFirsthand(r.region) {
+	if r.accounting || r.mustNoteUncleanTerm() || !r.awaitsFirsthand(r.region) {
 		return
 	}
 	r.accounting = true
-	founding, _ := r.agreed.Accounts()
+	uncleanTerm, _ := r.agreed.Accounts()
 	r.submitInBackground(recoveryWork, r.regionalLog, regional.Cover(0, hlc.Vector{}), func(applied bool) {
 		if r.accounting = applied && r.Serving(); !r.accounting {
 			return
@@ -129,6 +131,6 @@ func (r *Replica) giveAccount() {
 		// Every region's copy of the stream reaches both of these times, even if nothing more is written.
 		epoch := r.regional.Position(r.region).Epoch
 		account := agreed.Account{Epoch: epoch, Through: max(epoch, r.regional.LastWrite(r.region))}
-		r.submitInBackground(recoveryWork, r.strongLog, agreed.GiveAccount(founding, r.region, account), func(bool) { r.accounting = false })
+		r.submitInBackground(recoveryWork, r.strongLog, agreed.GiveAccount(uncleanTerm, r.region, account), func(bool) { r.accounting = false })
 	})
 }

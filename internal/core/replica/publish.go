@@ -55,7 +55,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		if !rested() {
 			return errRationed
 		}
-		// A bootstrap's proposer applies entries that may yet be dropped. A client's call also needs a state that has its outcome.
+		// A recovery's proposer applies entries that may yet be dropped. A client's call also needs a state that has its outcome.
 		if !r.strongLog.CaughtUp() && (c.Reroute != nil || !r.maySweepAlone()) {
 			return errNoStrongQuorum
 		}

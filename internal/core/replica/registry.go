@@ -14,7 +14,7 @@ import (
 // registry lets the regional log keep its register in the strong log. It implements consensus.Registry.
 type registry struct {
 	*Replica
-	// entering means that a founding is on its way. Others are dropped meanwhile, and their proposers ask again.
+	// entering means that an unclean recovery is on its way. Others are dropped meanwhile, and their proposers ask again.
 	entering bool
 }
 
@@ -44,15 +44,16 @@ func (r *Replica) answersFor(past hlc.Vector) bool {
 	return past == hlc.Vector{} || now < r.regionalLog.StandingUntil() || past.Latest() <= r.secured && now < r.strongLog.StandingUntil()
 }
 
-// keepStanding also lets a member that is left alone go on answering tokens. Whoever learns of a founding takes up the strong log's clock with it.
-// So while the register has none that this copy has missed, no write that it may yet miss can be stamped within that clock.
-// That holds unless the strong log is founded again without this member too, so it takes standing there.
+// keepStanding also lets a member that is left alone go on answering tokens. Whoever learns of an unclean recovery
+// takes up the strong log's clock with it. So while the register has none that this copy has missed, no write that it
+// may yet miss can be stamped within that clock. That holds unless the strong log is recovered uncleanly without this
+// member too, so it takes standing there.
 func (r *Replica) keepStanding() {
 	const retryAfter = time.Second
 	r.regionalLog.KeepStanding()
 	now, latest := r.Clock.Elapsed(), r.agreed.Register(r.region).Latest()
 	lapsing := r.regionalLog.StandingUntil() < now+consensus.StandingLasts/2
-	if !lapsing || !r.strongLog.CaughtUp() || !r.Serving() || latest != 0 && !slices.Contains(r.regionalLog.Foundings(), latest) {
+	if !lapsing || !r.strongLog.CaughtUp() || !r.Serving() || latest != 0 && !slices.Contains(r.regionalLog.UncleanTerms(), latest) {
 		return
 	}
 	r.strongLog.KeepStanding()

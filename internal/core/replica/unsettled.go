@@ -52,7 +52,7 @@ func (r *Replica) whenSettled(c *Call, keys [][]byte, next func()) {
 		})
 	}
 	waits := func(key []byte) bool { return r.inBacklog() && r.awaitsBacklog(r.regional.Record(key)) }
-	spared := func(key []byte) bool { return r.hidesReprieve(key, r.regional.Record(key).LeftoversThrough()) }
+	spared := func(key []byte) bool { return r.hidesReprieve(key, r.regional.Record(key).RemnantsThrough()) }
 	r.when(c, next, func() *command.Error {
 		overdue := r.overdueAt(c.BeganAt)
 		for ; len(keys) > 0; keys = keys[1:] {
@@ -64,9 +64,9 @@ func (r *Replica) whenSettled(c *Call, keys [][]byte, next func()) {
 				}
 				return errUnsettled
 			}
-			if leftovers := record.LeftoversThrough(); leftovers != 0 {
-				if r.unheard(leftovers) == nil && maySubmit && !spared(keys[0]) {
-					submit(regional.Sweep(r.heard(), slices.DeleteFunc(slices.Clone(keys), spared)...), "keys swept of an earlier life")
+			if remnants := record.RemnantsThrough(); remnants != 0 {
+				if r.unheard(remnants) == nil && maySubmit && !spared(keys[0]) {
+					submit(regional.RetractRemnants(r.heard(), slices.DeleteFunc(slices.Clone(keys), spared)...), "keys swept of an earlier life")
 				}
 				return errUnsettled
 			}
@@ -92,9 +92,9 @@ func (r *Replica) toSettle(c *Call, key []byte, ours, theirs *table.Record) (par
 	if (overdue || escaped) && !r.markAwaitsBacklog(ours, merged) {
 		parts = append(parts, cell.Part{Cell: evaluate.MarkOf(theirs.Cell("").MergeLifetime(ours.Cell("")), through)})
 	}
-	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil &&
-		!r.hidesReprieve(key, leftovers) && theirs.Cell("").Includes(ours.Cell("")) {
-		parts = append(parts, evaluate.Sweep(theirs, leftovers)...)
+	if remnants := theirs.RemnantsThrough(); remnants != 0 && r.unheard(remnants) == nil &&
+		!r.hidesReprieve(key, remnants) && theirs.Cell("").Includes(ours.Cell("")) {
+		parts = append(parts, evaluate.RetractRemnants(theirs, remnants)...)
 	}
 	return parts
 }

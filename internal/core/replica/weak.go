@@ -27,7 +27,7 @@ var (
 
 // TryRead is Read for any goroutine, as of the latest Flush.
 func (r *Replica) TryRead(now time.Duration, wall time.Time, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
-	if request.Operation == command.ThreadFollow {
+	if request.Operation == command.RedisStreamFollow {
 		return response, false // only the core knows the streams' epochs
 	}
 	needed := request.Past.Vector
@@ -87,7 +87,7 @@ func (r *Replica) evaluateOn(share share, request *command.Request, record *tabl
 }
 
 func (r *Replica) replyTo(c *command.Command, record *table.Record) []byte {
-	if c.Operation != command.ThreadFollow {
+	if c.Operation != command.RedisStreamFollow {
 		return evaluate.ReadAt(r.expiryTime(), record, c)
 	}
 	r.regional.TellHistory(&r.followed)

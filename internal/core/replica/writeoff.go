@@ -86,7 +86,7 @@ func (r *Replica) writeOffStep(log *consensus.Group, encoded []byte, next func()
 // A strike reaches only the processes that are running, so it is enough that the third region knows of it.
 func (r *Replica) owesSecondhand(origin hlc.Region) bool {
 	given := r.agreed.Secondhand(origin)
-	if given[r.region].Given || !r.awaitsAccount(origin) || r.mustNoteFounding() || !r.regional.HasOnlyStreamed(origin) {
+	if given[r.region].Given || !r.awaitsAccount(origin) || r.mustNoteUncleanTerm() || !r.regional.HasOnlyStreamed(origin) {
 		return false
 	}
 	roster, gone := r.Cluster.Shards[r.shard].Rosters[origin], 0
@@ -99,19 +99,20 @@ func (r *Replica) owesSecondhand(origin hlc.Region) bool {
 	return gone > len(roster)/2
 }
 
-// giveSecondhand makes a write-off for which no vetting from before the founding can count. Its number is above all that this
-// region has heard of, and no less than the founding's term, which is in a later generation than any before it.
+// giveSecondhand makes a write-off for which no vetting from before the unclean recovery can count. Its number is above
+// all that this region has heard of, and no less than the unclean recovery's term, which is in a later generation than
+// any before it.
 func (r *Replica) giveSecondhand(origin hlc.Region) {
-	founding, _ := r.agreed.Accounts()
+	uncleanTerm, _ := r.agreed.Accounts()
 	numbers := r.regional.WrittenOff()
-	numbers[origin] = max(numbers[origin]+1, founding)
+	numbers[origin] = max(numbers[origin]+1, uncleanTerm)
 	r.writeOffStep(r.regionalLog, regional.WriteOff(numbers), func() {
 		if !r.Serving() || !r.regional.HasOnlyStreamed(origin) {
 			return
 		}
 		r.Counters["regions written off"]++
-		account := agreed.Account{Epoch: r.regional.History(origin).Epoch(), Through: r.regional.LastWrite(origin)}
-		r.writeOffStep(r.strongLog, agreed.GiveSecondhand(founding, numbers, origin, r.region, account), nil)
+		account := agreed.Account{Epoch: r.regional.ClosedLineage(origin).Epoch(), Through: r.regional.LastWrite(origin)}
+		r.writeOffStep(r.strongLog, agreed.GiveSecondhand(uncleanTerm, numbers, origin, r.region, account), nil)
 	})
 }
 
@@ -141,11 +142,11 @@ func (r *Replica) vet() {
 
 // purgeBound returns a time from which no write of this region's has left it, or zero if only both other regions can say.
 //
-// Each account that was given in its place followed a write-off numbered from the founding on, and holds until the region is vetted
-// for that. Its own log shows that it has not been, unless that has gone through a recovery since.
+// Each account that was given in its place followed a write-off numbered from the unclean recovery on, and holds until
+// the region is vetted for that. Its own log shows that it has not been, unless that has gone through a recovery since.
 func (r *Replica) purgeBound() (bound hlc.Timestamp) {
-	founding, accounts := r.agreed.BothSecondhand(r.region)
-	if !r.Serving() || !r.regional.Regained() || r.regional.Vetted() >= founding {
+	uncleanTerm, accounts := r.agreed.BothSecondhand(r.region)
+	if !r.Serving() || !r.regional.Regained() || r.regional.Vetted() >= uncleanTerm {
 		return 0
 	}
 	for _, said := range accounts {

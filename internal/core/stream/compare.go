@@ -22,8 +22,8 @@ import (
 // reconciles also compares with the histories there. The strong log has no table to give, so the region can drop what
 // was given up only if another has all that was kept. Otherwise it waits.
 
-func (r *remote) history(origin hlc.Region) regional.History {
-	return r.streams[origin].History(r.streams[origin].lineage)
+func (r *remote) history(origin hlc.Region) regional.ClosedLineage {
+	return r.streams[origin].ClosedLineage(r.streams[origin].lineage)
 }
 
 func (r *remote) gaveUp(other *remote) (gaveUp bool) {
@@ -43,11 +43,11 @@ func (e *Exchange) givenUp(r *remote) (origins regional.Rewinds) {
 	}
 	// A region that has recovered on other disks went on without the strays that these have claimed. It may have
 	// counted others in their place, so the two counts can be compared only if they end with the same claim.
-	outdated := r.history(e.region).RecoveredSince(e.Machine.History(e.region))
+	outdated := r.history(e.region).RecoveredSince(e.Machine.ClosedLineage(e.region))
 	for origin := range hlc.Region(hlc.Regions) {
 		ours, theirs := e.Machine.Position(origin), r.streams[origin]
 		otherStrays := outdated && ours.Strays > 0 && theirs.Strays > 0 && ours.StrayedAt != theirs.StrayedAt
-		origins[origin] = otherStrays || r.history(origin).GaveUp(e.Machine.History(origin)) ||
+		origins[origin] = otherStrays || r.history(origin).GaveUp(e.Machine.ClosedLineage(origin)) ||
 			e.Machine.RowsGivenUp(origin, r.history(origin), r.positions())
 	}
 	if origins.Any() && e.Machine.HasStraysBeyond(r.positions()) && outdated {
@@ -55,7 +55,7 @@ func (e *Exchange) givenUp(r *remote) (origins regional.Rewinds) {
 	}
 	// Only the region whose stream is the longer can see that the two differ.
 	theirs, closed := r.streams[e.region], e.Machine.Position(e.region).Closed
-	if r.history(e.region).Continues(e.Machine.History(e.region)) {
+	if r.history(e.region).Continues(e.Machine.ClosedLineage(e.region)) {
 		contradicted := closed > 0 && theirs.contradicts == closed
 		origins[e.region] = origins[e.region] || contradicted || e.Machine.Contradicts(e.region, theirs.Position, theirs.last)
 	}
@@ -122,7 +122,7 @@ func (e *Exchange) disowns(r *remote) (disowned bool) {
 		return false
 	}
 	for origin := range hlc.Region(hlc.Regions) {
-		disowned = disowned || e.Machine.History(origin).GaveUp(r.history(origin))
+		disowned = disowned || e.Machine.ClosedLineage(origin).GaveUp(r.history(origin))
 	}
 	return disowned
 }

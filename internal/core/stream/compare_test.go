@@ -29,7 +29,7 @@ func snapshotWithStrays(t *testing.T, region hlc.Region) *regional.Machine {
 	var preamble wire.Writer
 	regional.NewLease(new(hlc.Clock), m).Preamble(&preamble, 1, 0, hlc.Vector{}, m.Closed(), hlc.Reading{})
 	m.Begin(1, preamble.Bytes)
-	m.Bootstrap(2, recovery.Doubt{Needed: 1})
+	m.Recovered(2, recovery.Doubt{Needed: 1})
 	m.Apply(regional.BeginCopy(1, make([]byte, 1024), regional.Rewinds{}))
 	m.Apply(regional.AbandonCopy())
 	if m.Position(region).Strays != 1 || !m.Reconciling() {
@@ -42,8 +42,8 @@ func snapshotWithStrays(t *testing.T, region hlc.Region) *regional.Machine {
 func lineageAfterRecovery(t *testing.T, m *regional.Machine, region hlc.Region) (regional.Position, *regional.Lineage) {
 	later := snapshotWithStrays(t, region)
 	later.Apply(regional.Resume(2, 0))
-	if !later.History(region).RecoveredSince(m.History(region)) {
-		t.Fatalf("%+v is no later than %+v", later.History(region), m.History(region))
+	if !later.ClosedLineage(region).RecoveredSince(m.ClosedLineage(region)) {
+		t.Fatalf("%+v is no later than %+v", later.ClosedLineage(region), m.ClosedLineage(region))
 	}
 	return later.Position(region), later.Lineage(region)
 }

@@ -49,7 +49,7 @@ type Config struct {
 	// FencedInStrongLog returns the latest epoch of each region whose operations the strong log refuses.
 	FencedInStrongLog func() hlc.Vector
 	// HistoryInStrongLog returns the latest history of a region's stream that the agreed state depends on.
-	HistoryInStrongLog func(origin hlc.Region) regional.History
+	HistoryInStrongLog func(origin hlc.Region) regional.ClosedLineage
 	// WrittenOffInStrongLog returns the write-offs in the agreed state here.
 	WrittenOffInStrongLog func() regional.WriteOffs
 	// SecondhandInStrongLog returns the last write of an origin's that the other two regions have told the strong log

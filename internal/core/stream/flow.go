@@ -13,8 +13,8 @@ const (
 	// backlog therefore waits on the sender's disk, and all shards drain in step.
 	// The window cannot deadlock: the earliest hidden write depends only on
 	// earlier ones, which every window has passed. Nor does it count what a
-	// region must have before its frontier can leap, or to reach an account after a
-	// founding of the strong log. Both end at a fixed point in the stream, and wait on
+	// region must have before its frontier can leap, or to reach an account after an
+	// unclean recovery of the strong log. Both end at a fixed point in the stream, and wait on
 	// that region's disk. What has been sent and not yet committed there always counts.
 	windowChunks = 16
 	resendAfter  = 500 * time.Millisecond

@@ -17,7 +17,7 @@ import (
 //  3. Those leaders put their fences in the strong log too, which then merges nothing more from the lost history.
 //  4. The region compares its streams with each answer and with the strong log, and drops whatever has been given up (see compare.go).
 //  5. With both answers, one fence in the strong log, and as much as either holds, the region resumes in a new epoch.
-//     That closes the times of any writes that never left it. So a log whose disks are seen to have gone back is not founded without an operator (see package recovery).
+//     That closes the times of any writes that never left it. So a log whose disks are seen to have gone back is not recovered without an operator (see package recovery).
 //
 // One answer is not enough, since the other region may be the only one that has the latest writes.
 

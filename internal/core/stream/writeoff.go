@@ -44,7 +44,7 @@ func (e *Exchange) spares(region hlc.Region, bound hlc.Timestamp) bool {
 }
 
 // fencesMissedPurge reports whether this region must fence an origin's stream before it takes anything from a copy that bears a history, and sees to that.
-func (e *Exchange) fencesMissedPurge(origin hlc.Region, theirs regional.History) bool {
+func (e *Exchange) fencesMissedPurge(origin hlc.Region, theirs regional.ClosedLineage) bool {
 	at := e.Machine.MissedPurge(origin, theirs)
 	if at != 0 {
 		e.submitOnce(regional.Fence(origin, at))

@@ -33,7 +33,7 @@ func TestAStrongReadIsServedWithoutARegionThatIsStruck(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "K44", owedRefusal)
 	stageWith(t, 2, usualLimits, func(s scene) {
-		s.foundWithAPStruck()
+		s.recoverWithAPStruck()
 		s.Until(recoveryBound, func() bool { return s.visit(eu).ask(strong, "GET k") != "NOQUORUM" })
 		s.visit(eu).isOwed(strong, "GET k", "kept")
 		startAll(s.in(ap))
@@ -56,15 +56,15 @@ func TestTheWaitForARegionsAccountEndsWithTheWindow(t *testing.T) {
 	})
 }
 
-// A bootstrap that an operator's word covers has lost no id, so it adds nothing to the wait.
-func TestATrustedBootstrapDoesNotRenewTheWaitForAccounts(t *testing.T) {
+// A recovery that an operator's word covers has lost no id, so it adds nothing to the wait.
+func TestATrustedRecoveryDoesNotRenewTheWaitForAccounts(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "K44", owedRefusal)
 	stageWith(t, 1, func(shape *Shape) {
 		fullSize(shape)
 		shape.Limits.OnceWindow = 2 * time.Minute // in place of 20
 	}, func(s scene) {
-		heal := s.foundWithoutAP()
+		heal := s.recoverWithoutAP()
 		s.Sleep(80 * time.Second)
 		s.rebootAndTrust(us, eu)
 		s.Sleep(80 * time.Second)

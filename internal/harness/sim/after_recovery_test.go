@@ -458,7 +458,7 @@ func TestTheFencesOnAnUnprovenDiskCoverNoToken(t *testing.T) {
 }
 
 // Whether a gap holds a request up is asked before the request is priced, and again at each tick that it waits.
-func TestAGapMakesNoSmallReadOfAWideCartCostly(t *testing.T) {
+func TestAGapMakesNoSmallReadOfAWideHashCostly(t *testing.T) {
 	const reads, mostBytes = 300, 100 << 20
 	for name, fromAbroad := range map[string]bool{"the region has all of it": false, "it depends on writes beyond the cut": true} {
 		t.Run(name, func(t *testing.T) {

@@ -135,16 +135,17 @@ func TestPowerCutsSetNothingAside(t *testing.T) {
 	})
 }
 
-// interruptRecoveries cuts the power of some machines again and again, each time a little longer after one has written a bootstrap.
+// interruptRecoveries cuts the power of some machines again and again, each time a little longer after one has written
+// a recovery.
 func (s scene) interruptRecoveries(machines []*world.Machine) {
-	hasFounded := func(machine *world.Machine) bool { return machine.Status().Counters["foundings"] > 0 }
+	hasRecovered := func(machine *world.Machine) bool { return machine.Status().Counters["foundings"] > 0 }
 	s.cutPower(machines...)
 	for _, pause := range []time.Duration{0, 1, 2, 3, 5, 10, 30, 100, 300} {
 		startAll(machines)
-		for waited := time.Duration(0); !slices.ContainsFunc(machines, hasFounded) && waited < recoveryBound; waited += time.Millisecond {
+		for waited := time.Duration(0); !slices.ContainsFunc(machines, hasRecovered) && waited < recoveryBound; waited += time.Millisecond {
 			s.Sleep(time.Millisecond)
 		}
-		s.expect(slices.ContainsFunc(machines, hasFounded), "stuck: no log is founded")
+		s.expect(slices.ContainsFunc(machines, hasRecovered), "stuck: no log is founded")
 		s.Sleep(pause * time.Millisecond)
 		s.cutPower(machines...)
 	}
@@ -163,7 +164,7 @@ func TestPowerCutsDuringARecoverySetNothingAside(t *testing.T) {
 	})
 }
 
-// The disk promises every founding but the first, which is the one that lost its write.
+// The disk promises every unclean recovery but the first, which is the one that lost its write.
 func TestADiskThatOnlyLaterRecoveriesHeardIsSetAside(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		own, returner := s.recoverWithout(s.visit(us), "SET k the-only-copy", "OK"), s.in(us)[1]

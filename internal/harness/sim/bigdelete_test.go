@@ -13,7 +13,7 @@ import (
 
 // Each of the four logs lets a cart grow to 16 MiB by itself, and a deletion names every field.
 // The machines' disks are in memory here, so it runs alone, on three of them, and leaves little garbage.
-func TestDeletingACartThatFourLogsFilledAtOnceStopsNoStream(t *testing.T) {
+func TestDeletingAHashThatFourLogsFilledAtOnceStopsNoStream(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(10))
 	stageAlone(t, 1, sized(1, 1), func(s scene) {
 		s.Sleep(5 * time.Second)
@@ -60,7 +60,7 @@ func TestDeletingACartThatFourLogsFilledAtOnceStopsNoStream(t *testing.T) {
 
 // The same with no fault, and with followers, to which the deletion goes in pieces. Nine machines could not hold
 // it at full size, so the cart and the chunks are both a thirty-second of that.
-func TestDeletingAWideCartAtAFollowerReachesEveryMachine(t *testing.T) {
+func TestDeletingAWideHashAtAFollowerReachesEveryMachine(t *testing.T) {
 	const strongWrites, strongFields, weakWrites, weakFields = 3, 125, 250, 2
 	stageWith(t, 1, func(shape *Shape) { fullSize(shape); shape.Limits.ChunkBytes /= 32 }, func(s scene) {
 		hset := func(level command.Level, writer string, first, count int) command.Request {

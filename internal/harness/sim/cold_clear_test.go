@@ -15,7 +15,7 @@ import (
 
 // The simulator's events take no time, so deletions that are answered at one instant were
 // applied in one event. On a real node that event needs memory for all their fields at once.
-func TestDeletionsOfWideCartsAreRationedWhenTheyAreNotCached(t *testing.T) {
+func TestDeletionsOfWideHashesAreRationedWhenTheyAreNotCached(t *testing.T) {
 	const fields, carts = 10000, 12
 	stageWith(t, 1, func(shape *Shape) { fullSize(shape); shape.Limits.CacheBytes = 64 << 10 }, func(s scene) {
 		machine, _, _ := s.cast(us)

@@ -145,7 +145,7 @@ func TestAFollowerGetsNoEntryThatItHasPassedAsATombstone(t *testing.T) {
 	})
 }
 
-func TestACursorOutlastsItsThread(t *testing.T) {
+func TestACursorOutlastsItsRedisStream(t *testing.T) {
 	stageWith(t, 1, sized(3, 1), func(s scene) {
 		f, writer := s.subscribe(), s.visit(us)
 		for _, ending := range []string{"TYPE chat", "DEL chat", "PEXPIRE chat 5", "XTRIM chat MAXLEN 0"} {

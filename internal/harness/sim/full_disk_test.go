@@ -208,7 +208,7 @@ func TestAFollowerThatSitsOutDoesNotComeBackInVain(t *testing.T) {
 	}
 }
 
-// The follower can help to commit no swap, so the two that have room must bootstrap the group.
+// The follower can help to commit no swap, so the two that have room must recover the group.
 func TestAMachineRejoinsBesideAFollowerThatHasNoRoomToCatchUp(t *testing.T) {
 	t.Parallel()
 	for name, restarts := range map[string]bool{"which runs Raft": false, "which has restarted": true} {
@@ -269,7 +269,7 @@ func TestARegionWhoseDisksAreSpentFreesThemAfterRestarts(t *testing.T) {
 	}
 }
 
-// Its log must be founded again, which takes the strong log, and the region sits out of that.
+// Its log must be recovered uncleanly, which takes the strong log, and the region sits out of that.
 func TestARegionWhoseDisksAreSpentFreesThemAfterAPowerCut(t *testing.T) {
 	stageWith(t, 1, briefCheckpoints, func(s scene) {
 		s.freesItsBacklog(func(machines []*world.Machine) {

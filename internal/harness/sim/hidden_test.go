@@ -10,7 +10,7 @@ import (
 )
 
 // A shard is stopped in eu, so its publications to another stay hidden abroad. They are more than one request
-// may search. That shard's strong log is then founded again, and has lost none of them.
+// may search. That shard's strong log is then recovered uncleanly, and has lost none of them.
 func TestManyHiddenStrongWritesToAKeyStopNoCheckoutOfIt(t *testing.T) {
 	const stopped, healthy = 0, 2
 	stageWith(t, 1, sized(5, 5), func(s scene) {

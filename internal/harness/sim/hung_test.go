@@ -10,7 +10,7 @@ import (
 // A hung member answers without the entry that waits for its disk. The disk then takes the entry, and so commits it.
 // The answer must no longer get a promise, since the member now has the only copy.
 //
-// In about one seed in four the bootstrap does not rest on that answer, so there are enough for some always to.
+// In about one seed in four the recovery does not rest on that answer, so there are enough for some always to.
 func TestAnAnswerFromBeforeADiskRecoveredGetsNoPromise(t *testing.T) {
 	stageWith(t, 8, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)

@@ -260,7 +260,7 @@ func TestARegionWhoseProcessesAllRestartGoesOnInACutWithoutOneMember(t *testing.
 	})
 }
 
-// cutOffWhileTheLastRegisters has its founding reach the strong log, and no answer come back.
+// cutOffWhileTheLastRegisters has its unclean recovery reach the strong log, and no answer come back.
 func (l lonely) cutOffWhileTheLastRegisters() (heal func()) {
 	l.first.Kill()
 	l.second.Kill()
@@ -275,7 +275,7 @@ func (l lonely) cutOffWhileTheLastRegisters() (heal func()) {
 	return heal
 }
 
-func TestAFoundingThatIsEnteredLateLeavesNobodyBehind(t *testing.T) {
+func TestAnUncleanRecoveryThatIsEnteredLateLeavesNobodyBehind(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		script := func(l lonely) {
 			heal := l.cutOffWhileTheLastRegisters()
@@ -294,7 +294,7 @@ func TestAFoundingThatIsEnteredLateLeavesNobodyBehind(t *testing.T) {
 	}
 }
 
-// It has promised only its own founding, which can have made no quorum without it.
+// It has promised only its own unclean recovery, which can have made no quorum without it.
 func TestAVoterThatRestartsAfterAnAttemptStillGoesOnAlone(t *testing.T) {
 	stageLonely(t, 2, sized(5, 1), func(l lonely) {
 		heal := l.cutOffWhileTheLastRegisters()
@@ -304,7 +304,7 @@ func TestAVoterThatRestartsAfterAnAttemptStillGoesOnAlone(t *testing.T) {
 	})
 }
 
-func TestAFoundingThatIsCutShortHoldsUpNoMemberThatReturns(t *testing.T) {
+func TestAnUncleanRecoveryThatIsCutShortHoldsUpNoMemberThatReturns(t *testing.T) {
 	stageInSync(t, 1, func(i inSync) {
 		defer i.cutOffWhileTheLastRegisters()()
 		restart(i.first)

@@ -62,7 +62,7 @@ func TestTwoSlowCampaignsDoNotSplitTheVoteForEver(t *testing.T) {
 	})
 }
 
-// A bootstrap cannot give a vacant slot back, so the member that returns is no reason for one.
+// A recovery cannot give a vacant slot back, so the member that returns is no reason for one.
 func TestAReturningMemberDoesNotSpoilASlowElection(t *testing.T) {
 	t.Parallel()
 	for _, lag := range []time.Duration{330 * time.Millisecond, time.Second} {
@@ -82,7 +82,7 @@ func TestAReturningMemberDoesNotSpoilASlowElection(t *testing.T) {
 }
 
 // The laggard takes two of its round trips to join, and until then the new group can elect nobody.
-func TestABootstrapWaitsForItsLaggardToJoin(t *testing.T) {
+func TestARecoveryWaitsForItsLaggardToJoin(t *testing.T) {
 	stageLasting(t, 3, func(s scene, judge func(time.Duration)) {
 		restarted, laggard, dead := s.cast(us)
 		dead.Crash()
@@ -91,7 +91,7 @@ func TestABootstrapWaitsForItsLaggardToJoin(t *testing.T) {
 		judge(0)
 		restarted.Kill()
 		restarted.Start()
-		dead.Start() // and looks like a reason for another bootstrap
+		dead.Start() // and looks like a reason for another recovery
 		judge(0)
 		laggard.Lag = 0
 	})
@@ -167,7 +167,7 @@ func (s scene) keepWriting(machines ...*world.Machine) (stop func()) {
 	return func() { busy = false }
 }
 
-// The leader logs the swap and then falls, so there is no call for a bootstrap. The rebooted
+// The leader logs the swap and then falls, so there is no call for a recovery. The rebooted
 // machine answers promptly, but its vote is gone, and the election must wait for the laggard's.
 func TestAnElectionDoesNotCountOnAMachineThatHasRebooted(t *testing.T) {
 	stageLasting(t, 3, func(s scene, judge func(time.Duration)) {

@@ -109,7 +109,7 @@ func TestAMemberThatHearsOnlyAMinoritySaysSoThoughItHasALeader(t *testing.T) {
 }
 
 // A leader whose disk has hung sends nothing. If it still appended, it would have the best log, and a
-// bootstrap would have to wait for it.
+// recovery would have to wait for it.
 func TestAHungLeaderDoesNotOutrunItsFollowers(t *testing.T) {
 	stageLasting(t, 5, func(s scene, judge func(time.Duration)) {
 		hung, rebooted, bystander := s.cast(us)
@@ -123,9 +123,9 @@ func TestAHungLeaderDoesNotOutrunItsFollowers(t *testing.T) {
 	})
 }
 
-// All three run, but the one whose disk has just hung proposes the bootstrap. Its entry never reaches a disk or a
+// All three run, but the one whose disk has just hung proposes the recovery. Its entry never reaches a disk or a
 // peer, so it must not make that log the best.
-func TestAHungProposerDoesNotStopTheNextBootstrap(t *testing.T) {
+func TestAHungProposerDoesNotStopTheNextRecovery(t *testing.T) {
 	stageLasting(t, 3, func(s scene, judge func(time.Duration)) {
 		heal := s.isolate(s.in(us)...)
 		for _, machine := range s.in(us) {

@@ -236,8 +236,8 @@ func TestAVoterThatWasLeftOutAsTheSlotWasFilledLearnsOfIt(t *testing.T) {
 	})
 }
 
-// One of a pair promises a bootstrap that gives it no vote, since it is leaving, and so never gets the entry. Its log then seconds the other's.
-// No disk is lost, no machine reboots, and no operator says anything.
+// One of a pair promises a recovery that gives it no vote, since it is leaving, and so never gets the entry. Its log
+// then seconds the other's. No disk is lost, no machine reboots, and no operator says anything.
 func TestALeaverThatOnlyPromisedSecondsNoVacancy(t *testing.T) {
 	stageWith(t, 3, func(shape *Shape) { fullSize(shape); withASpare(shape) }, func(s scene) {
 		s.Sleep(4 * time.Second)

@@ -9,7 +9,7 @@ import (
 )
 
 // leaveLoneVoter takes two of a shard's machines away, the second after the first has lost its vote. More trouble
-// then meets the one that is left, while it founds the log, while it leads, and while the others join it again.
+// then meets the one that is left, while it recovers the log, while it leads, and while the others join it again.
 func (r *run) leaveLoneVoter() {
 	if r.shape.NodesPerRegion <= topology.CopiesPerRegion {
 		return

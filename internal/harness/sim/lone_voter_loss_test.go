@@ -94,8 +94,8 @@ func registerAt(machine *world.Machine) (register recovery.Register) {
 	return register
 }
 
-// The register then has a founding by the other two, whose entry, with its doubt, was never written.
-func TestNoWordMakesUpForALostLoneVoterAfterAFoundingThatWasCutShort(t *testing.T) {
+// The register then has an unclean recovery by the other two, whose entry, with its doubt, was never written.
+func TestNoWordMakesUpForALostLoneVoterAfterAnUncleanRecoveryThatWasCutShort(t *testing.T) {
 	stageLonely(t, 2, sized(5, 1), func(l lonely) {
 		roster, witness := l.roster(loneShard, us), l.roster(loneShard, eu)[0]
 		l.cutPower(l.first, l.second)
@@ -195,7 +195,7 @@ func TestAMachineThatSharesNoOtherLogInItsRegionGoesAlone(t *testing.T) {
 	})
 }
 
-// loseTheRegister leaves the lone voter cut off and struck, and the other regions on disks from before its founding.
+// loseTheRegister leaves the lone voter cut off and struck, and the other regions on disks from before its unclean recovery.
 func (l lonely) loseTheRegister() (heal func()) {
 	older := backUp(l.except(l.in(us)))
 	l.loseSecond()

@@ -218,7 +218,7 @@ func TestWriteSurvivesOnOneCopy(t *testing.T) {
 }
 
 // The member that would lead by preference is the one that missed the write.
-func TestGroupIsFoundedAgainOnItsBestLog(t *testing.T) {
+func TestGroupIsRecoveredOnItsBestLog(t *testing.T) {
 	stage(t, func(s scene) {
 		roster := s.roster(0, us)
 		healRegion, healFirst := s.isolate(roster...), s.isolate(roster[0])

@@ -141,25 +141,25 @@ func TestARestartJustAfterADeathDoesNotBlock(t *testing.T) {
 	}
 }
 
-// The founder is cut off with a view of the keeper from before the write, and returns when only the keeper has that.
-func TestAFounderWithAnOldViewLosesNothing(t *testing.T) {
+// The proposer is cut off with a view of the keeper from before the write, and returns when only the keeper has that.
+func TestAProposerWithAnOldViewLosesNothing(t *testing.T) {
 	stage(t, func(s scene) {
 		roster := s.roster(0, us)
-		founder, keeper, third := roster[0:1], roster[1:2], roster[2:3]
+		proposer, keeper, third := roster[0:1], roster[1:2], roster[2:3]
 		s.visit(us).gets(causal, "SET k old", "OK")
 		s.Sleep(time.Second)
 		healRegion, healThird := s.isolate(s.in(us)...), s.isolate(third...)
 		s.Sleep(2 * time.Second)
-		// The founder's disk is stuck, so what it begins with the restarted keeper is lost with its power.
+		// The proposer's disk is stuck, so what it begins with the restarted keeper is lost with its power.
 		restart(keeper...)
-		founder[0].StickDisk(2 * time.Second)
+		proposer[0].StickDisk(2 * time.Second)
 		s.Sleep(time.Second)
-		founder[0].Crash()
-		founder[0].Start()
+		proposer[0].Crash()
+		proposer[0].Start()
 		s.Sleep(2 * time.Second)
 
-		healFromKeeper, healToKeeper := s.Network.Cut(keeper, founder), s.Network.Cut(founder, keeper)
-		healFounderThird := s.Network.Sever(founder, third)
+		healFromKeeper, healToKeeper := s.Network.Cut(keeper, proposer), s.Network.Cut(proposer, keeper)
+		healProposerThird := s.Network.Sever(proposer, third)
 		s.Sleep(time.Second)
 		healThird()
 		s.Sleep(2 * time.Second)
@@ -171,7 +171,7 @@ func TestAFounderWithAnOldViewLosesNothing(t *testing.T) {
 		third[0].Start()
 		s.Sleep(2 * time.Second)
 
-		healFounderThird()
+		healProposerThird()
 		s.Sleep(time.Second)
 		healFromKeeper()
 		s.Sleep(pick(s.Random, 0, 80*time.Millisecond))

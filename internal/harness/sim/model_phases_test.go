@@ -96,7 +96,7 @@ func (p *party) step(key string, words []string) {
 	if level == strong {
 		write.origin = int(cell.Strong)
 	}
-	if id := strings.Fields(strings.ReplaceAll(got, "-", " ")); c.Operation == command.ThreadAdd && len(id) == 3 {
+	if id := strings.Fields(strings.ReplaceAll(got, "-", " ")); c.Operation == command.RedisStreamAdd && len(id) == 3 {
 		ms, _ := strconv.ParseUint(id[1], 10, 64)
 		sequence, _ := strconv.ParseUint(id[2], 10, 64)
 		write.stamp = hlc.Timestamp(ms*1000 + sequence/4)

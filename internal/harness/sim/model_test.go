@@ -182,7 +182,7 @@ func (s modelState) run(c *command.Command, write *modelWrite) string {
 		wanted = "string"
 	case command.HashGet, command.HashGetMany, command.HashGetAll, command.HashLength, command.HashSet, command.HashDelete, command.HashIncrement:
 		wanted = "hash"
-	case command.ThreadRange, command.ThreadRevRange, command.ThreadLength, command.ThreadAdd:
+	case command.RedisStreamRange, command.RedisStreamRevRange, command.RedisStreamLength, command.RedisStreamAdd:
 		wanted = "stream"
 	}
 	if wanted != "" && kind != "none" && kind != wanted {
@@ -210,11 +210,11 @@ func (s modelState) run(c *command.Command, write *modelWrite) string {
 		return respArray(items)
 	case command.HashLength:
 		return respInt(len(s.names("f")))
-	case command.ThreadLength:
+	case command.RedisStreamLength:
 		return respInt(len(s.names("e")))
-	case command.ThreadRange, command.ThreadRevRange:
+	case command.RedisStreamRange, command.RedisStreamRevRange:
 		names := s.names("e")
-		if c.Operation == command.ThreadRevRange {
+		if c.Operation == command.RedisStreamRevRange {
 			slices.Reverse(names)
 		}
 		first, last := modelEntryName(c.First.Milliseconds, c.First.Sequence), modelEntryName(c.Last.Milliseconds, c.Last.Sequence)
@@ -285,7 +285,7 @@ func (s modelState) run(c *command.Command, write *modelWrite) string {
 			}
 		}
 		return respInt(removed)
-	case command.ThreadAdd:
+	case command.RedisStreamAdd:
 		name := modelEntryName(uint64(write.stamp)/1000, uint64(write.stamp)%1000*4+uint64(write.origin))
 		for other := range s {
 			if other >= name && other[0] == 'e' {

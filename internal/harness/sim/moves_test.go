@@ -376,7 +376,7 @@ func TestALeaverMayHoldTheOnlyCopy(t *testing.T) {
 	})
 }
 
-func TestDisksFromBeforeAMoveFoundNothing(t *testing.T) {
+func TestDisksFromBeforeAMoveRecoverNothing(t *testing.T) {
 	stageWith(t, 5, withASpare, func(s scene) {
 		region := s.in(us)
 		old, newcomer := region[:3], region[3]
@@ -522,9 +522,9 @@ func TestEmptyNewcomersAreNoLossOfHistory(t *testing.T) {
 	})
 }
 
-func TestTheStrongLogIsFoundedWithoutARegionThatIsStruck(t *testing.T) {
+func TestTheStrongLogIsRecoveredWithoutARegionThatIsStruck(t *testing.T) {
 	stageWith(t, 2, usualLimits, func(s scene) {
-		s.foundWithAPStruck()
+		s.recoverWithAPStruck()
 		// us cannot recover without ap, and its last disk may have a strong write that the log has lost.
 		s.visit(eu).gets(strong, "GET k", "NOQUORUM")
 		for _, machine := range s.in(ap) {
@@ -534,8 +534,8 @@ func TestTheStrongLogIsFoundedWithoutARegionThatIsStruck(t *testing.T) {
 	})
 }
 
-// foundWithAPStruck writes k, and has the strong log start again with ap dead and two disks of us empty.
-func (s scene) foundWithAPStruck() {
+// recoverWithAPStruck writes k, and has the strong log start again with ap dead and two disks of us empty.
+func (s scene) recoverWithAPStruck() {
 	s.must(s.in(us)[0], command.Strong, nil, "SET", "k", "kept")
 	s.settlesOn("GET k", "kept")
 	for _, machine := range s.in(ap) {
@@ -653,7 +653,7 @@ func TestADrainBesideAVacantSlotEndsOnceTheSlotHasAnHeir(t *testing.T) {
 	}
 }
 
-// The regional log has confirmed its move, and the strong log has not. A founding then gives the leaver a vote again.
+// The regional log has confirmed its move, and the strong log has not. An unclean recovery then gives the leaver a vote again.
 func TestALeaverThatHasAVoteAgainKeepsItsCopy(t *testing.T) {
 	stageWith(t, 2, func(shape *Shape) { fullSize(shape); withASpare(shape); shape.Limits.DeadAfter = 20 * time.Second }, func(s scene) {
 		s.Sleep(4 * time.Second)

@@ -86,19 +86,19 @@ func TestARegionThatMayHaveGoneBackPurgesOnlyWithBothOthers(t *testing.T) {
 func TestAStrikeEndsTheWaitsBesideAPurgeThatARebootHasInterrupted(t *testing.T) {
 	onlyLocalDisksPass(t, "A48", owedRefusal, func(t *testing.T, disks declaration) {
 		stageRebootInAPurge(t, disks, func(s scene) {
-			s.foundWithEUStruck()
+			s.recoverWithEUStruck()
 			s.visit(us).isOwed(strong, "GET n", "nil")
 		})
 	})
 }
 
-func TestAPurgeGoesOnThoughTheStrongLogIsFirstFoundedAgain(t *testing.T) {
+func TestAPurgeGoesOnThoughTheStrongLogIsFirstRecovered(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
 		s.visit(us).gets(strong, "ONCE id INCR n", "1")
 		s.cutPower(s.in(eu)[1:]...)
 		heal()
-		s.foundWithEUStruck()
+		s.recoverWithEUStruck()
 		s.visit(us).gets(strong, "GET n", "1")
 		s.visit(ap).gets(strong, "ONCE id INCR n", "1")
 		s.neverShows(func() { s.switchOnLater(s.in(eu)...) }, map[string]string{"GET n": "2"})

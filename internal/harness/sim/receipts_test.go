@@ -405,7 +405,7 @@ func TestARepeatDoesNotOvertakeAStrongWriteThatSurvivesOnlyBeyondACut(t *testing
 	})
 }
 
-// Every clock is an hour fast for the write, and right again when the strong log is founded. ap's processes have restarted,
+// Every clock is an hour fast for the write, and right again when the strong log is recovered. ap's processes have restarted,
 // and elect no leader until after that. So nobody has heard of its times by then, and all that it has yet to send seems to be from afterwards.
 func TestARepeatDoesNotOvertakeAStrongWriteThatWasStampedByFastClocks(t *testing.T) {
 	stageWith(t, 1, func(shape *Shape) {
@@ -568,8 +568,8 @@ func TestARepeatDoesNotOvertakeAStrongWriteOfALogThatWasLostWhole(t *testing.T) 
 	})
 }
 
-// foundWithoutAP has the strong log founded after a power cut everywhere, and cuts ap off before it has given its account.
-func (s scene) foundWithoutAP() (heal func()) {
+// recoverWithoutAP has the strong log recovered after a power cut everywhere, and cuts ap off before it has given its account.
+func (s scene) recoverWithoutAP() (heal func()) {
 	s.Sleep(4 * time.Second)
 	s.cutPower(s.Machines...)
 	for _, machine := range s.Machines {
@@ -583,10 +583,10 @@ func (s scene) foundWithoutAP() (heal func()) {
 	return heal
 }
 
-// The founding is automatic, so no operator can be in time for it. The word for one region is not enough, then or later.
-func TestAWordThatComesAfterTheFoundingEndsTheWaitForAccounts(t *testing.T) {
+// The unclean recovery is automatic, so no operator can be in time for it. The word for one region is not enough, then or later.
+func TestAWordThatComesAfterTheUncleanRecoveryEndsTheWaitForAccounts(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
-		heal := s.foundWithoutAP()
+		heal := s.recoverWithoutAP()
 		s.trust(us)
 		s.visit(us).gets(strong, "ONCE id INCR n", "NOQUORUM")
 		s.trust(eu)
@@ -666,7 +666,7 @@ func (s scene) rebootAndTrust(regions ...hlc.Region) {
 }
 
 // Another shard is stopped in eu, so what eu writes to this one stays hidden abroad. None of that is lost.
-func TestManyHiddenWritesStopNoCheckoutWithAnIDAfterAFounding(t *testing.T) {
+func TestManyHiddenWritesStopNoCheckoutWithAnIDAfterAnUncleanRecovery(t *testing.T) {
 	stageHiddenWrites(t, undeclared, "some value", scene.strike)
 }
 

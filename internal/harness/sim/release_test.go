@@ -20,7 +20,7 @@ func (s scene) releaseAllBut(healthy []int, region hlc.Region) {
 		s.expect(s.Until(recoveryBound, func() bool {
 			if !released {
 				pick(s.Random, s.machines(s.Map.Holders(0))...).Visit(func(n *node.Node) {
-					n.Release(topology.ShardID(shard), region, func(err error) { released = released || err == nil })
+					n.ReleaseShard(topology.ShardID(shard), region, func(err error) { released = released || err == nil })
 				})
 				s.Sleep(500 * time.Millisecond)
 			}

@@ -58,7 +58,7 @@ func (r *run) holdsDestroyedWrite(taken backup, region hlc.Region) bool {
 	return slices.ContainsFunc(r.in(region), func(m *world.Machine) bool { return r.HoldsDestroyedWrite(taken.of(m), region) })
 }
 
-// restartWithFastClocks has machines bootstrap their logs while some of their clocks are fast, and then sets those
+// restartWithFastClocks has machines recover their logs while some of their clocks are fast, and then sets those
 // right. It reports whether the cluster is whole again.
 func (r *run) restartWithFastClocks(machines []*world.Machine) bool {
 	setRight := r.hastenClocks(pick(r.Random, machines, r.some(machines)))
@@ -81,7 +81,7 @@ func (r *run) hastenClocks(fast []*world.Machine) (setRight func()) {
 	}
 }
 
-// strikeAfterFastClocks strikes a machine whose log was bootstrapped while clocks were fast. If clocks
+// strikeAfterFastClocks strikes a machine whose log was recovered while clocks were fast. If clocks
 // ranked histories, that log would outrank the one that follows it.
 func (r *run) strikeAfterFastClocks() {
 	if r.shape.NodesPerRegion < topology.CopiesPerRegion {

@@ -352,7 +352,7 @@ func TestAWriteAfterATrustedRestartIsGuardedLikeAnyOther(t *testing.T) {
 	})
 }
 
-// Only the first shard is bootstrapped again at first. The second answers for the shopper's
+// Only the first shard is recovered at first. The second answers for the shopper's
 // last write under its lease, so no log but the first's ever reaches that time.
 func TestASecondTrustedRestartInACutRefusesNobody(t *testing.T) {
 	stageWith(t, 3, func(shape *Shape) {
@@ -406,7 +406,7 @@ func TestManyTrustedRestartsInACutLoseNothing(t *testing.T) {
 	})
 }
 
-// us hears eu's machines, so it bootstraps its log, but eu has no leader to answer it.
+// us hears eu's machines, so it recovers its log, but eu has no leader to answer it.
 func TestTrustEndsAWaitForARegionThatCannotAnswer(t *testing.T) {
 	stage(t, func(s scene) {
 		shopper := s.visit(us)

@@ -158,9 +158,9 @@ func TestARegionWithASlowQuorumCanCopyATable(t *testing.T) {
 	})
 }
 
-// The group must be bootstrapped with the laggard, and then elect a leader with it. A probe, a prepare and a campaign
+// The group must be recovered with the laggard, and then elect a leader with it. A probe, a prepare and a campaign
 // take four round trips. Fetching the log must add none.
-func TestABootstrapWithALaggardWastesNoCampaign(t *testing.T) {
+func TestARecoveryWithALaggardWastesNoCampaign(t *testing.T) {
 	t.Parallel()
 	stageSlowQuorums(t, nil, func(s scene, lag time.Duration) {
 		restarted, laggard, dead := s.cast(eu)

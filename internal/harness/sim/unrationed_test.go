@@ -14,7 +14,7 @@ import (
 
 // Each is admitted while the thread is empty, and then compares and copies all that the others have added.
 // The simulator's events take no time, so this counts the memory that the copies take.
-func TestABurstOfStrongWritesToOneThreadIsNotQuadratic(t *testing.T) {
+func TestABurstOfStrongWritesToOneRedisStreamIsNotQuadratic(t *testing.T) {
 	stageAlone(t, 1, fullSize, func(s scene) {
 		machine, _, _ := s.cast(us)
 		bytesForEach := func(key string, count int) uint64 {

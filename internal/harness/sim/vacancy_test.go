@@ -128,7 +128,7 @@ func TestAVoterThatWasLeftOutDoesNotOverruleATrustedLog(t *testing.T) {
 	})
 }
 
-// A voter starts on the wrong volume, and there promises a bootstrap that fills the slot. It then gets its own back.
+// A voter starts on the wrong volume, and there promises a recovery that fills the slot. It then gets its own back.
 // It has lapsed, which is enough beside an empty disk. Beside an old one that an operator wrongly vouches for, only
 // the promise keeps the two from going on without the write.
 func TestAPromiseGivenOnAnEmptyDiskBindsTheOldOne(t *testing.T) {

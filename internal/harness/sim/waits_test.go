@@ -95,7 +95,7 @@ func TestARestartBesideADeadMachineDoesNotBlockDuringAMove(t *testing.T) {
 }
 
 // The same, but the proposer restarts too while it waits for a promise. Its proven log shows that those which were given came to nothing.
-func TestABootstrapThatIsCutShortInAMoveDoesNotBlockTheNext(t *testing.T) {
+func TestARecoveryThatIsCutShortInAMoveDoesNotBlockTheNext(t *testing.T) {
 	stageWith(t, 2, func(shape *Shape) { fullSize(shape); shape.NodesPerRegion = 4 }, func(s scene) {
 		s.Sleep(4 * time.Second)
 		region := s.in(us)
@@ -115,7 +115,7 @@ func TestABootstrapThatIsCutShortInAMoveDoesNotBlockTheNext(t *testing.T) {
 	})
 }
 
-// Here the bootstrap did finish, and gave the newcomer a vote. The leaver, which got none, has only its promise to show for it.
+// Here the recovery did finish, and gave the newcomer a vote. The leaver, which got none, has only its promise to show for it.
 func TestAPromiseToAnAbsentProposerMayHaveLetTheNewcomerIn(t *testing.T) {
 	stageWith(t, 3, func(shape *Shape) { fullSize(shape); withASpare(shape) }, func(s scene) {
 		s.Sleep(4 * time.Second)
@@ -124,10 +124,10 @@ func TestAPromiseToAnAbsentProposerMayHaveLetTheNewcomerIn(t *testing.T) {
 		s.visitAt(proposer).gets(causal, "SET k old", "OK")
 		s.drain(leaver)
 		s.Sleep(400 * time.Millisecond)
-		foundings := s.counter(us, "foundings")
+		uncleanTerms := s.counter(us, "foundings")
 		leftOut.Kill()
 		restart(leaver)
-		s.awaitCount(us, "foundings", foundings)
+		s.awaitCount(us, "foundings", uncleanTerms)
 		s.servesSoon(proposer, "SET other v")
 		shopper := s.visitAt(proposer)
 		shopper.gets(causal, "SET k acknowledged", "OK")

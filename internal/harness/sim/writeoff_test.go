@@ -270,7 +270,7 @@ func TestAStruckRegionThatWasPurgedBringsBackNothingOnItsOldDisks(t *testing.T) 
 	})
 }
 
-// No disk had gone back, so the founding was in doubt and yet lost nothing.
+// No disk had gone back, so the unclean recovery was in doubt and yet lost nothing.
 func TestAStruckRegionBringsBackItsWeakerWrites(t *testing.T) {
 	t.Parallel()
 	for name, comeBack := range waysBack {
@@ -370,10 +370,10 @@ func TestARepeatDoesNotOvertakeAWriteThatHadLeftAStruckRegion(t *testing.T) {
 	})
 }
 
-// ap is cut off just after a founding, and only then given up. eu's processes restart, and so never hear of the strike.
-func TestAStrikeAfterTheFoundingEndsTheWaitForAnAccount(t *testing.T) {
+// ap is cut off just after an unclean recovery, and only then given up. eu's processes restart, and so never hear of the strike.
+func TestAStrikeAfterTheUncleanRecoveryEndsTheWaitForAnAccount(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
-		heal := s.foundWithoutAP()
+		heal := s.recoverWithoutAP()
 		for _, machine := range s.in(ap) {
 			s.strike(machine)
 		}
@@ -560,7 +560,7 @@ func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
 		s.cutPower(s.in(eu)[1:]...)
 		heal()
 		s.Sleep(10 * time.Second)
-		s.foundWithEUStruck()
+		s.recoverWithEUStruck()
 		shopper := s.visit(us)
 		shopper.isOwed(strong, "GET n", "1")
 		shopper.isOwed(causal, "SET cart hat", "OK")
@@ -571,7 +571,7 @@ func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
 	})
 }
 
-func (s scene) foundWithEUStruck() {
+func (s scene) recoverWithEUStruck() {
 	s.cutPower(s.in(eu)[0], s.in(us)[0], s.in(ap)[0])
 	s.switchOnLater(s.in(us)[0], s.in(ap)[0])
 	s.Sleep(10 * time.Second)

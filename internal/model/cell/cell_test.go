@@ -38,7 +38,7 @@ func history(random *rand.Rand) []cell.Cell {
 			own.Add(*by, random.Int64N(20)-10), cells[random.IntN(len(cells))],
 			own.Set(*by, fmt.Append(nil, step)).Expiring(*by, by.Stamp+3), cell.Cell{}.Expiring(*by, by.Stamp+3),
 			cell.Persisting(*by), cells[random.IntN(len(cells))], own.Add(*by, 1),
-			own.Remove(*by), own.Binding(*by, by.Stamp+2, cell.Latest{own.Stamp()}), own.Binding(*by, 0, cell.Latest{}), cell.Beginning(by.Stamp), own.Released(),
+			own.Remove(*by), own.Binding(*by, by.Stamp+2, cell.Latest{own.Stamp()}), own.Binding(*by, 0, cell.Latest{}), cell.Beginning(by.Stamp), own.RemnantsRetracted(),
 		}
 		if deadline := own.Deadline(); deadline.Pending() {
 			choices = append(choices, deadline.Advanced(cell.Lapsed), deadline.Advanced(cell.Cleared),

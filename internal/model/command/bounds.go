@@ -3,7 +3,7 @@ package command
 // Nothing that has been acknowledged may be too large for a later step, which could then never be taken.
 // So each of these bounds is derived from the one before it.
 const (
-	// MaxCollectionBytes is the size past which a cart or thread refuses to grow.
+	// MaxCollectionBytes is the size past which a hash or Redis stream refuses to grow.
 	MaxCollectionBytes = 16 << 20
 	// MaxKeptBytes is the same, with its tombstones.
 	MaxKeptBytes = MaxCollectionBytes * 5 / 4

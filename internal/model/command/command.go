@@ -15,7 +15,7 @@ import (
 
 // Limits on what one request may carry.
 const (
-	MaxKeyBytes   = 1 << 10 // also the limit on a cart's field names, and on a set's members
+	MaxKeyBytes   = 1 << 10 // also the limit on a hash's field names, and on a set's members
 	MaxValueBytes = 1 << 20
 	MaxOnceBytes  = 64
 	MaxWords      = 1 << 16 // with those of its level and options
@@ -71,5 +71,5 @@ func (c *Command) Bounded() bool {
 	return c.Number < 0 && c.Lower != math.MinInt64 || c.Number > 0 && c.Upper != math.MaxInt64
 }
 
-// EntryID identifies a thread entry. Clients see it as "Milliseconds-Sequence".
+// EntryID identifies a Redis stream entry. Clients see it as "Milliseconds-Sequence".
 type EntryID struct{ Milliseconds, Sequence uint64 }

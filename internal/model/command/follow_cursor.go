@@ -16,7 +16,7 @@ var ErrFollowCursor = Errorf(Invalid, "invalid cursor; send 0, or a cursor that 
 
 const cursorOrigins = hlc.Regions + 1
 
-// FollowCursor says how much of a thread has been given. It is no token: nothing waits for it, so a forged one
+// FollowCursor says how much of a Redis stream has been given. It is no token: nothing waits for it, so a forged one
 // misleads only its sender.
 type FollowCursor struct {
 	// Positions has, for each region and for the strong log, the one up to which that origin's entries have been given.

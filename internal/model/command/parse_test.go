@@ -27,13 +27,13 @@ var wellFormed = map[string]Command{
 	"INCREX k":                      {Operation: IncrementBounded, Number: 1},
 	"HSET k a 1 b 2":                {Operation: HashSet, Arguments: split("a 1 b 2")},
 	"HINCRBY k a 3":                 {Operation: HashIncrement, Arguments: split("a"), Number: 3},
-	"XADD k * a 1":                  {Operation: ThreadAdd, Arguments: split("a 1")},
+	"XADD k * a 1":                  {Operation: RedisStreamAdd, Arguments: split("a 1")},
 
 	"INCREX k UBOUND 9 byint -2 LBOUND 3": {Operation: IncrementBounded, Number: -2, Lower: 3, Upper: 9},
-	"XRANGE k - +":                        {Operation: ThreadRange, Last: lastEntryID, Number: -1},
-	"XRANGE k 5 7 COUNT -3":               {Operation: ThreadRange, First: EntryID{5, 0}, Last: EntryID{7, math.MaxUint64}},
-	"XREVRANGE k (7-2 (5-1 count 20":      {Operation: ThreadRevRange, First: EntryID{5, 2}, Last: EntryID{7, 1}, Number: 20},
-	"XRANGE k (5-" + largest + " (7-0":    {Operation: ThreadRange, First: EntryID{6, 0}, Last: EntryID{6, math.MaxUint64}, Number: -1},
+	"XRANGE k - +":                        {Operation: RedisStreamRange, Last: lastEntryID, Number: -1},
+	"XRANGE k 5 7 COUNT -3":               {Operation: RedisStreamRange, First: EntryID{5, 0}, Last: EntryID{7, math.MaxUint64}},
+	"XREVRANGE k (7-2 (5-1 count 20":      {Operation: RedisStreamRevRange, First: EntryID{5, 2}, Last: EntryID{7, 1}, Number: 20},
+	"XRANGE k (5-" + largest + " (7-0":    {Operation: RedisStreamRange, First: EntryID{6, 0}, Last: EntryID{6, math.MaxUint64}, Number: -1},
 }
 
 func TestParse(t *testing.T) {
@@ -129,7 +129,7 @@ func FuzzParse(f *testing.F) {
 			sound = c.Several == (count > 0)
 		case HashGetMany, HashDelete:
 			sound = count > 0
-		case HashSet, ThreadAdd:
+		case HashSet, RedisStreamAdd:
 			sound = count > 0 && count%2 == 0
 		}
 		isRange := c.Operation == RangeByRank || c.Operation == RangeByScore || c.Operation == RemoveByScore // which may be empty, or end at -1

@@ -8,8 +8,8 @@ type Type uint8
 const (
 	None  Type = iota // of a missing key, or of an operation that takes any
 	Value             // a count is a value too
-	Cart
-	Thread
+	Hash
+	RedisStream
 	Set
 	SortedSet
 
@@ -19,9 +19,9 @@ const (
 
 // Collections lists the types whose keys hold elements. If concurrent writes give a key several types, each of these
 // hides a value and those before it. Replicas must agree on that, so the order of these never changes.
-var Collections = [...]Type{Cart, Thread, Set, SortedSet}
+var Collections = [...]Type{Hash, RedisStream, Set, SortedSet}
 
-var names = [Count]string{None: "none", Value: "string", Cart: "hash", Thread: "stream", Set: "set", SortedSet: "zset"}
+var names = [Count]string{None: "none", Value: "string", Hash: "hash", RedisStream: "stream", Set: "set", SortedSet: "zset"}
 
 // String returns what Redis calls the type.
 func (t Type) String() string { return names[t] }

@@ -193,7 +193,7 @@ type Progress struct {
 // Lineage says which history of one region's writes a replica has. A region that was
 // rolled back closes time over the writes that it lost, so times alone cannot show that they are missing.
 type Lineage struct {
-	// Epoch is the region's latest founding, or zero until the replica has all that came before it.
+	// Epoch is the region's latest unclean recovery, or zero until the replica has all that came before it.
 	Epoch hlc.Timestamp `json:"epoch"`
 	// Strays counts writes that no stream carries, as in regional.Position.
 	Strays int64 `json:"strays"`

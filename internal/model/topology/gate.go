@@ -65,7 +65,7 @@ func (m *Map) membersBelow(wanted version.Number, said map[string]Support, field
 const (
 	renumberedFlag = 1 << iota
 	gatedFlag
-	releasesFlag
+	shardReleasesFlag
 	feedFlag
 )
 
@@ -79,8 +79,8 @@ func (m *Map) encodeOpening(w *wire.Writer) {
 	if m.Gate != (Gate{}) {
 		flags |= gatedFlag
 	}
-	if len(m.Releases) > 0 {
-		flags |= releasesFlag
+	if len(m.ShardReleases) > 0 {
+		flags |= shardReleasesFlag
 	}
 	if len(m.Feed) > 0 {
 		flags |= feedFlag
@@ -90,8 +90,8 @@ func (m *Map) encodeOpening(w *wire.Writer) {
 		w.Byte(byte(m.Gate.Floor))
 		w.Byte(byte(m.Gate.Active))
 	}
-	if flags&releasesFlag != 0 {
-		encodeReleases(w, m.Releases)
+	if flags&shardReleasesFlag != 0 {
+		encodeShardReleases(w, m.ShardReleases)
 	}
 	if flags&feedFlag != 0 {
 		EncodeFeed(w, m.Feed)
@@ -105,8 +105,8 @@ func decodeOpening(r *wire.Reader) *Map {
 	if flags&gatedFlag != 0 {
 		m.Gate = Gate{version.Number(r.Byte()), version.Number(r.Byte())}
 	}
-	if flags&releasesFlag != 0 {
-		m.Releases = decodeReleases(r)
+	if flags&shardReleasesFlag != 0 {
+		m.ShardReleases = decodeShardReleases(r)
 	}
 	if flags&feedFlag != 0 {
 		m.Feed = DecodeFeed(r)

@@ -77,9 +77,9 @@ type Map struct {
 	Nodes  []Node     `json:"nodes"`
 	Shards []Shard    `json:"shards"`
 
-	Releases  []Release `json:"releases,omitempty"`
-	TokenKeys TokenKeys `json:"token_keys,omitzero"`
-	Gate      Gate      `json:"gate,omitzero"`
+	ShardReleases []ShardRelease `json:"releases,omitempty"`
+	TokenKeys     TokenKeys      `json:"token_keys,omitzero"`
+	Gate          Gate           `json:"gate,omitzero"`
 	// Feed is the keys whose changes are recorded, in sorted order. Each regional leader passes it on to its log.
 	Feed prefixes.Set `json:"feed,omitempty"`
 }
@@ -133,7 +133,7 @@ func (m *Map) ring(region hlc.Region) []NodeID {
 func (m *Map) Clone() *Map {
 	cloned := *m
 	cloned.Nodes, cloned.Shards = slices.Clone(m.Nodes), slices.Clone(m.Shards)
-	cloned.Releases = slices.Clone(m.Releases)
+	cloned.ShardReleases = slices.Clone(m.ShardReleases)
 	cloned.Feed = slices.Clone(m.Feed)
 	cloned.Recoveries = slices.Clone(m.Recoveries)
 	cloned.TokenKeys.Accepted = slices.Clone(m.TokenKeys.Accepted)

@@ -186,7 +186,7 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 			leaderless[region] = append(leaderless[region], name.shard)
 		}
 	}
-	o.findReleases()
+	o.findShardReleases()
 	o.findDiskChecks()
 	for _, blockage := range o.Blocked {
 		o.Problems = append(o.Problems, blockage.problem())

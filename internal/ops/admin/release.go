@@ -9,8 +9,8 @@ import (
 	"github.com/quayside/tidemark/internal/model/status"
 )
 
-// Release has the other regions go on without a shard that has stopped in one. It refuses a shard that has a leader there.
-func (m *Mover) Release(ctx context.Context, shard int, region string) error {
+// ReleaseShard has the other regions go on without a shard that has stopped in one. It refuses a shard that has a leader there.
+func (m *Mover) ReleaseShard(ctx context.Context, shard int, region string) error {
 	overview := Summarize(Survey(ctx, m.Members))
 	index := slices.IndexFunc(overview.Shards, func(s Shard) bool { return s.Shard == shard })
 	if index >= 0 && overview.Shards[index].RegionalLeaders[region] != "" {
@@ -23,8 +23,8 @@ func (m *Mover) Release(ctx context.Context, shard int, region string) error {
 	return nil
 }
 
-// findReleases notes which of the shards that are blocked have been released.
-func (o *Overview) findReleases() {
+// findShardReleases notes which of the shards that are blocked have been released.
+func (o *Overview) findShardReleases() {
 	for index := range o.Blocked {
 		b := &o.Blocked[index]
 		for _, shard := range o.Shards {

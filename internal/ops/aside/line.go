@@ -47,7 +47,7 @@ func newLine(held heldCell, theirs cell.Cell, found finding) line {
 	field, isField := strings.CutPrefix(held.Name, table.Fields)
 	switch {
 	case isField:
-		l.Type = keytype.Cart.String()
+		l.Type = keytype.Hash.String()
 		l.Field = record.Text(field)
 	case table.IsMember(held.Name):
 		collection := table.CollectionOf(held.Name)
@@ -57,7 +57,7 @@ func newLine(held heldCell, theirs cell.Cell, found finding) line {
 			content = func(cell.Cell) any { return true }
 		}
 	case held.Name != "":
-		l.Type = keytype.Thread.String()
+		l.Type = keytype.RedisStream.String()
 		l.ID = evaluate.EntryID(held.Name)
 		content = entryOf
 	case !held.Cell.Live() && !theirs.Live():

@@ -63,7 +63,7 @@ func (c *Cluster) importAll(ctx context.Context, p pass) (hlc.Vector, error) {
 	return i.written.vector.Join(p.renewed), err
 }
 
-// importPart keeps the order of each key's cells, since a thread is followed in the order in which its entries came.
+// importPart keeps the order of each key's cells, since a Redis stream is followed in the order in which its entries came.
 func (i *importer) importPart(ctx context.Context, part archive.Part) error {
 	steps, ctx := errgroup.WithContext(ctx)
 	latest := map[topology.NodeID]*importStep{}

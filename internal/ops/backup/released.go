@@ -19,7 +19,7 @@ func (a *attempt) askToInclude(ctx context.Context, nodes []topology.NodeID, ver
 	past hlc.Vector) (reply service.Message, err error) {
 	request := service.Message{Shard: shard, Session: a.session, Vector: past}
 	for _, absent := range allRegions() {
-		if slices.Contains(a.asked, absent) || a.layout.ReleasedAt(shard, absent) == 0 {
+		if slices.Contains(a.asked, absent) || a.layout.ShardReleasedAt(shard, absent) == 0 {
 			continue
 		}
 		for _, region := range a.asked {

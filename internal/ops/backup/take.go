@@ -91,7 +91,7 @@ func (l lineages) needsRepair(source hlc.Region, asked []hlc.Region) bool {
 		for origin, theirs := range l[region] {
 			ours := l[source][origin]
 			if !slices.Contains(asked, hlc.Region(origin)) {
-				ours.Epoch = theirs.Epoch // an absent region may have told only one of its founding
+				ours.Epoch = theirs.Epoch // an absent region may have told only one of its unclean recovery
 			}
 			if ours.MayLack(theirs) {
 				return true

@@ -38,13 +38,13 @@ func (a *assembly) add(item archive.Item) {
 		return
 	case of == keytype.Value:
 		element = record.Element{string(item.Value)}
-	case of == keytype.Cart:
+	case of == keytype.Hash:
 		element = record.Element{name[len(table.Fields):], string(item.Value)}
 	case of == keytype.Set:
 		element = record.Element{name[len(table.Members):]}
 	case of == keytype.SortedSet:
 		element = record.Element{name[len(table.SortedMembers):], string(item.Value)}
-	case of == keytype.Thread:
+	case of == keytype.RedisStream:
 		a.ids = append(a.ids, evaluate.EntryID(name))
 		for _, word := range evaluate.EntryWords(item.Value) {
 			element = append(element, string(word))

@@ -38,7 +38,7 @@ const (
 	shortestLife = time.Second
 )
 
-var errLapsed = errors.New("this node has been away")
+var errLongPause = errors.New("this node has been away")
 
 // storeFailure says which store failed, so that the other is kept.
 type storeFailure struct {
@@ -123,7 +123,7 @@ func (h *host) fail(failure error) {
 // store's goroutines and locks. To its peers it is a crash like any other.
 func (h *host) restart(ctx context.Context, failure error) error {
 	h.haltLanes()
-	if errors.Is(failure, errLapsed) {
+	if errors.Is(failure, errLongPause) {
 		h.Logger.Warn("restarting as after a reboot, so as not to run the requests that were waiting", "because", failure)
 	} else if !errors.Is(failure, pebblestore.ErrDamaged) {
 		h.Logger.Error("the disk failed; restarting on what it holds", "error", failure)

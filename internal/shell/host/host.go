@@ -148,7 +148,7 @@ type host struct {
 }
 
 // Run runs a node until ctx ends, and is the last thing that its process does.
-// If a store fails or the core lapses, Run replaces the process with a new one of the same pid.
+// If a store fails or the core has had a long pause, Run replaces the process with a new one of the same pid.
 func Run(ctx context.Context, options Options) error {
 	addresses, err := options.Config.Find(options.Name)
 	if err != nil {

@@ -82,7 +82,7 @@ func (h *host) makeLanes(layout *topology.Map) {
 			l.loop.origin = h.loop.origin
 			l.loop.sleep.startWith(&h.loop.sleep)
 		}
-		l.loop.lapsed = func(reason error) { h.fail(fmt.Errorf("%w: %w", errLapsed, reason)) }
+		l.loop.onLongPause = func(reason error) { h.fail(fmt.Errorf("%w: %w", errLongPause, reason)) }
 		l.intake = intake{loop: l.loop, start: l.startCall}
 		var receive transport.ReceiveFunc
 		receive, l.loop.release = h.Surroundings.Delay(l.receive)
@@ -170,7 +170,7 @@ func (l *lane) receive(from topology.NodeID, frames [][]byte) {
 		if err := l.core.Receive(frame); err != nil {
 			l.host.noteMalformed(from, err)
 		}
-		l.loop.stopIfLapsed()
+		l.loop.stopAfterLongPause()
 	}
 }
 

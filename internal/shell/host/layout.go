@@ -68,7 +68,7 @@ func (h *host) release(ctx context.Context, shardText, regionName string) (strin
 		return "", fmt.Errorf("there is no region called %.64q", regionName)
 	}
 	err = h.awaitCore(ctx, func(core *node.Node, done func(error)) {
-		core.Release(topology.ShardID(shard), hlc.Region(region), done)
+		core.ReleaseShard(topology.ShardID(shard), hlc.Region(region), done)
 	})
 	h.Logger.Warn("an operator asked to release a stopped shard", "shard", shard, "region", regionName, "error", err)
 	return "OK", err

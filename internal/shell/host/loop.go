@@ -16,7 +16,7 @@ import (
 type driven interface {
 	SetTime(node.Time)
 	Date() time.Time
-	Lapse() error
+	LongPause() error
 	NeedsFlush() bool
 	Flush() (next time.Duration)
 }
@@ -38,9 +38,9 @@ type loop struct {
 	origin  time.Time
 	halted  atomic.Bool
 	stopped chan struct{}
-	// lapsed is told why the core may run no more.
-	lapsed func(reason error)
-	sleep  sleepMeter
+	// onLongPause is told why the core may run no more.
+	onLongPause func(reason error)
+	sleep       sleepMeter
 	// originDate is the core's date as of origin, in microseconds.
 	originDate atomic.Int64
 
@@ -84,17 +84,17 @@ func (l *loop) setTime() time.Duration {
 	now := l.now()
 	l.core.SetTime(node.Time{Monotonic: now.Monotonic + l.sleep.measure(now), Wall: now.Wall})
 	l.originDate.Store(l.core.Date().Add(-now.Monotonic).UnixMicro())
-	l.stopIfLapsed()
+	l.stopAfterLongPause()
 	return now.Monotonic
 }
 
 // date is the core's Date, for any goroutine.
 func (l *loop) date() time.Time { return time.UnixMicro(l.originDate.Load()).Add(time.Since(l.origin)) }
 
-// stopIfLapsed, like a failed store, never lets its caller go on to anything that was waiting.
-func (l *loop) stopIfLapsed() {
-	if reason := l.core.Lapse(); reason != nil {
-		l.lapsed(reason)
+// stopAfterLongPause, like a failed store, never lets its caller go on to anything that was waiting.
+func (l *loop) stopAfterLongPause() {
+	if reason := l.core.LongPause(); reason != nil {
+		l.onLongPause(reason)
 		select {}
 	}
 }

@@ -29,7 +29,7 @@ func (c *tally) SetTime(now node.Time) {
 
 func (c *tally) Date() time.Time { return c.now.Wall }
 
-func (c *tally) Lapse() error { return nil }
+func (c *tally) LongPause() error { return nil }
 
 func (c *tally) NeedsFlush() bool { return c.queued > c.flushed }
 

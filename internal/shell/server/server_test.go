@@ -187,10 +187,10 @@ func TestMixedTrafficKeepsItsOrder(t *testing.T) {
 
 func TestRESP3(t *testing.T) {
 	replies := map[command.Operation]string{
-		command.ThreadLength: "-WRONGTYPE sorry\r\n",
-		command.Get:          "$-1\r\n",
-		command.HashGetAll:   "*2\r\n$1\r\nf\r\n$1\r\nv\r\n",
-		command.HashGetMany:  "*3\r\n$-1\r\n$5\r\n$-1\r\n\r\n$0\r\n\r\n",
+		command.RedisStreamLength: "-WRONGTYPE sorry\r\n",
+		command.Get:               "$-1\r\n",
+		command.HashGetAll:        "*2\r\n$1\r\nf\r\n$1\r\nv\r\n",
+		command.HashGetMany:       "*3\r\n$-1\r\n$5\r\n$-1\r\n\r\n$0\r\n\r\n",
 	}
 	client := start(t, Limits{}, func(call Call) {
 		call.Done(command.Response{Reply: []byte(replies[call.Request.Operation])})
@@ -200,7 +200,7 @@ func TestRESP3(t *testing.T) {
 	for _, want := range []string{
 		"$-1\r\n%7\r\n",
 		"_\r\n%1\r\n$1\r\nf\r\n$1\r\nv\r\n*2\r\n*3\r\n_\r\n$5\r\n$-1\r\n\r\n$0\r\n\r\n$52\r\n" + tokenAt(0) + "\r\n*14\r\n",
-		replies[command.HashGetAll] + replies[command.ThreadLength] + "+OK\r\n",
+		replies[command.HashGetAll] + replies[command.RedisStreamLength] + "+OK\r\n",
 	} {
 		if !bytes.Contains(wire, []byte(want)) {
 			t.Errorf("%q is missing from %q", want, wire)

@@ -163,7 +163,7 @@ func (c *Cache) pack(r *Record, encodedHead []byte) bool {
 }
 
 // unwieldy reports whether a record has too many elements to unpack for each use.
-// A long thread has more than its tail only while it is being written to often.
+// A long Redis stream has more than its tail only while it is being written to often.
 func (r *Record) unwieldy() bool {
 	if len(r.elements) > mostWholeElements || len(r.newcomers) > 0 {
 		return true

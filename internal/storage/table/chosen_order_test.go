@@ -64,7 +64,7 @@ func processorTimeOf(work func()) time.Duration {
 	return time.Duration(after.Utime.Nano() - before.Utime.Nano())
 }
 
-// A large row is taken from the cache at the checkpoint, and a new field of a wide cart waits there apart from the rest.
+// A large row is taken from the cache at the checkpoint, and a new field of a wide hash waits there apart from the rest.
 func TestALargeFieldThatComesOutOfOrderIsSavedAsItself(t *testing.T) {
 	store := memory.New()
 	space := disk.Space{Reader: store, Prefix: []byte("t")}

@@ -100,8 +100,8 @@ func TestFetchesThatWaitForTheCoreAreBoundedForTheWholeNode(t *testing.T) {
 	}
 }
 
-// The cache must keep each of these carts whole until the checkpoint, whichever came first, the write or the read.
-func TestSmallChangesToLargeCachedCartsBringTheCheckpointForward(t *testing.T) {
+// The cache must keep each of these hashes whole until the checkpoint, whichever came first, the write or the read.
+func TestSmallChangesToLargeCachedHashesBringTheCheckpointForward(t *testing.T) {
 	const keys, size = 100, 100 << 10
 	for _, readFirst := range []bool{true, false} {
 		tables := coldTables(1, keys, table.Fields+"large", size)

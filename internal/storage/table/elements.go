@@ -12,13 +12,13 @@ import (
 )
 
 // A collection up to this size is cached whole. Of a larger one only the
-// unsaved elements and the tail are, since threads are read from the end.
+// unsaved elements and the tail are, since Redis streams are read from the end.
 const (
-	mostWholeElements    = 1024
-	mostWholeCartBytes   = 1 << 20
-	mostWholeThreadBytes = 32 << 10
-	tailElements         = 64
-	tailBytes            = 64 << 10
+	mostWholeElements         = 1024
+	mostWholeHashBytes        = 1 << 20
+	mostWholeRedisStreamBytes = 32 << 10
+	tailElements              = 64
+	tailBytes                 = 64 << 10
 )
 
 // The bounds of all element names, and those of score rows.
@@ -59,8 +59,8 @@ func decodeElementInto(decoded *cell.Cell, row []byte) {
 func (h *head) rowCount() int { return h.elementCount + int(h.live[keytype.SortedSet]) }
 
 func (h *head) small() bool {
-	return h.rowCount() <= mostWholeElements && h.liveBytes+h.hiddenBytes <= mostWholeCartBytes &&
-		(!h.hasEntries() || h.liveBytes <= mostWholeThreadBytes)
+	return h.rowCount() <= mostWholeElements && h.liveBytes+h.hiddenBytes <= mostWholeHashBytes &&
+		(!h.hasEntries() || h.liveBytes <= mostWholeRedisStreamBytes)
 }
 
 func (r *Record) search(name string) (index int, found bool) {

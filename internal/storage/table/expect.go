@@ -83,7 +83,7 @@ func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
 		record.AvoidDisk()
 		return false, record
 	}
-	// A thread's new entry needs none of the old, but a span may also repeat or remove some.
+	// A Redis stream's new entry needs none of the old, but a span may also repeat or remove some.
 	return record.lacksElements() && (!record.hasEntries() || t.unfolded(record) && t.foldLacksElements(record)), nil
 }
 

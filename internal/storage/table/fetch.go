@@ -29,7 +29,7 @@ type pendingFetch struct {
 	table      *Table
 	store      disk.Store
 	key        string
-	threadsToo bool
+	entriesToo bool
 	room       int
 	overtaken  int      // times that a checkpoint became durable while it was being read
 	ahead      bool     // it counts in the table's lookedAhead
@@ -61,7 +61,7 @@ type fetcher struct {
 	typical int
 }
 
-// FetchForWrite is FetchFor without a thread's entries, none of which a new one needs.
+// FetchForWrite is FetchFor without a Redis stream's entries, none of which a new one needs.
 func (t *Table) FetchForWrite(store disk.Store, user string, key []byte, done func()) {
 	t.fetchFolded(store, user, key, false, done)
 }
@@ -132,23 +132,23 @@ func (r *Record) lacksElements() bool { return r.knownFrom != "" && r.small() }
 // Fetching reports whether a key is on its way from the disk.
 func (t *Table) Fetching(key []byte) bool { return t.fetches[string(key)] != nil }
 
-func (t *Table) fetch(store disk.Store, user string, key []byte, threadsToo bool, done func()) {
-	if !t.join(store, turn{user: user, light: t.LoadsLittle(key)}, key, threadsToo, done) {
+func (t *Table) fetch(store disk.Store, user string, key []byte, entriesToo bool, done func()) {
+	if !t.join(store, turn{user: user, light: t.LoadsLittle(key)}, key, entriesToo, done) {
 		done()
 	}
 }
 
 // join adds done, unless it is nil, to the fetch of a key. If there is none it queues one, or reports false
 // if the table already has the most that it may.
-func (t *Table) join(store disk.Store, whose turn, key []byte, threadsToo bool, done func()) bool {
+func (t *Table) join(store disk.Store, whose turn, key []byte, entriesToo bool, done func()) bool {
 	f := t.fetches[string(key)]
 	ahead := whose.foreseen || t.awaiting != nil
 	switch {
 	case f == nil && !t.mayFetchMore(whose):
 		return false
 	case f == nil:
-		threadsToo = threadsToo || t.folding.shared.Load().mayAddTo(key, 0) // as in lacksForWrite
-		f = &pendingFetch{table: t, store: store, key: string(key), threadsToo: threadsToo, room: usualFetchBytes}
+		entriesToo = entriesToo || t.folding.shared.Load().mayAddTo(key, 0) // as in lacksForWrite
+		f = &pendingFetch{table: t, store: store, key: string(key), entriesToo: entriesToo, room: usualFetchBytes}
 		if ahead {
 			f.ahead = true
 			t.lookedAhead++
@@ -226,7 +226,7 @@ func (f *pendingFetch) start(own *fetcher) {
 	c.fetched++
 	fetched, size, durable := &Record{key: []byte(f.key)}, 0, t.durable
 	f.store.ReadLater(func() {
-		if size = fetched.read(t.space, f.threadsToo); size > f.room {
+		if size = fetched.read(t.space, f.entriesToo); size > f.room {
 			fetched = nil
 		}
 	}, func() {
@@ -266,7 +266,7 @@ func (f *pendingFetch) start(own *fetcher) {
 }
 
 // read runs in the background.
-func (r *Record) read(space disk.Space, threadsToo bool) (size int) {
+func (r *Record) read(space disk.Space, entriesToo bool) (size int) {
 	end := appendRowKey(make([]byte, 0, len(space.Prefix)+len(r.key)+3), space, r.key, afterLastName)
 	start := slices.Clip(end[:len(end)-len(afterLastName)])
 	wantsElements, lacking := false, 0
@@ -277,7 +277,7 @@ func (r *Record) read(space disk.Space, threadsToo bool) (size int) {
 			return lacking > 0
 		}
 		r.loadHead(bytes.Clone(row), true)
-		wantsElements = r.elementCount > 0 && (threadsToo || !r.hasEntries())
+		wantsElements = r.elementCount > 0 && (entriesToo || !r.hasEntries())
 		if wantsElements && r.small() {
 			lacking = r.rowCount()
 			r.elements, r.knownFrom = make([]element, 0, lacking), ""

@@ -251,9 +251,9 @@ func (t *Table) expectBlocks(store disk.Store, key []byte) {
 }
 
 // fetchFolded is fetch, after any blocks that the key needs.
-func (t *Table) fetchFolded(store disk.Store, user string, key []byte, threadsToo bool, done func()) {
+func (t *Table) fetchFolded(store disk.Store, user string, key []byte, entriesToo bool, done func()) {
 	if !t.awaitsBlocks(key) {
-		t.fetch(store, user, key, threadsToo, done)
+		t.fetch(store, user, key, entriesToo, done)
 		return
 	}
 	key = bytes.Clone(key)
@@ -261,7 +261,7 @@ func (t *Table) fetchFolded(store disk.Store, user string, key []byte, threadsTo
 		if t.cache.tables[t.owner] != t || t.Cached(key) {
 			done()
 		} else {
-			t.fetch(store, user, key, threadsToo, done)
+			t.fetch(store, user, key, entriesToo, done)
 		}
 	})
 }

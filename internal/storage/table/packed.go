@@ -21,7 +21,7 @@ func (r *Record) packStub(w *wire.Writer, encodedHead []byte) {
 		r.head.encode(w)
 	}
 	if r.hasHadEntries() {
-		r.thread.pack(w)
+		r.redisStream.pack(w)
 	}
 }
 
@@ -30,7 +30,7 @@ func (r *Record) unpackStub(reader *wire.Reader) {
 	r.mark = reader.Uint()
 	r.head.decode(&r.room, reader)
 	if r.hasHadEntries() {
-		r.thread.unpack(reader)
+		r.redisStream.unpack(reader)
 	}
 }
 

@@ -132,7 +132,7 @@ func (t *Table) Record(key []byte) *Record {
 		t.searches.note(&record.head)
 		t.cache.loaded += record.value.Size()
 		record.store()
-	} else if cached && !record.hasEntries() { // a thread's new entry needs none of the old
+	} else if cached && !record.hasEntries() { // a Redis stream's new entry needs none of the old
 		t.cache.packed.Use(t.owner, key)
 	}
 	record.inherit()

@@ -147,8 +147,8 @@ func (t *trial) compareRecord(key string, record *table.Record, way, name string
 	if want = want[:min(len(want), most)]; !slices.EqualFunc(got, want, same) {
 		t.Fatalf("a scan of %q from %q to %q gives %d elements, which are not the %d wanted", key, start, end, len(got), len(want))
 	}
-	if record.Live(keytype.Cart) != live[true] || record.Live(keytype.Thread) != live[false] {
-		t.Fatalf("%q has %d fields and %d entries, want %v", key, record.Live(keytype.Cart), record.Live(keytype.Thread), live)
+	if record.Live(keytype.Hash) != live[true] || record.Live(keytype.RedisStream) != live[false] {
+		t.Fatalf("%q has %d fields and %d entries, want %v", key, record.Live(keytype.Hash), record.Live(keytype.RedisStream), live)
 	}
 }
 

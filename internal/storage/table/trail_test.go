@@ -12,16 +12,16 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// A thread trusts its trails to say which entries the disk lacks. Entries come here in any order, again, and
-// as tombstones first. Some have ids of rank zero, and some threads begin before there are trails.
-func TestAColdThreadMergesAsAWarmOneDoes(t *testing.T) {
+// A Redis stream trusts its trails to say which entries the disk lacks. Entries come here in any order, again, and
+// as tombstones first. Some have ids of rank zero, and some Redis streams begin before there are trails.
+func TestAColdRedisStreamMergesAsAWarmOneDoes(t *testing.T) {
 	key := []byte("thread")
 	for seed := range uint64(300) {
 		random, rows := rand.New(rand.NewPCG(seed, 0)), memory.New()
 		logVersion := version.Third - version.Number(seed%2)
 		open := func(store disk.Reader) *table.Table {
 			opened := table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(1<<20, table.Secrets{}, nil))
-			opened.IndexThreads(&logVersion)
+			opened.IndexRedisStreams(&logVersion)
 			return opened
 		}
 		warm, cold := open(memory.New()), open(rows)

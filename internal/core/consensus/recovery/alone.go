@@ -32,16 +32,17 @@ func (m *Member) copiesLoneVoter() bool {
 	return lone != topology.Nobody && lone != m.Machine
 }
 
-// missedLoneVoter reports whether a member has rebooted on a disk from before the latest founding, which had at most one founder.
-// A later word that the disk was not restored would be true, and would still not show that the log is whole.
+// missedLoneVoter reports whether a member has rebooted on a disk from before the latest unclean recovery, which had at
+// most one promiser. A later word that the disk was not restored would be true, and would still not show that the log is
+// whole.
 func (p Poll) missedLoneVoter(m *Member) bool {
-	fewFounders := p.Slots > 1 && len(p.Register.Founders) <= 1
-	return fewFounders && m.Disk == Unproven && !m.Trusted && !p.Register.Knows(m.Answer)
+	fewPromisers := p.Slots > 1 && len(p.Register.Promisers) <= 1
+	return fewPromisers && m.Disk == Unproven && !m.Trusted && !p.Register.Knows(m.Answer)
 }
 
-// abandonedFounding returns the term of a founding by rule 4 that the member began and never wrote, or zero.
-// The register may have it or may yet get it, with this member as the only founder. A history that did not list it would then seem left behind.
-func (a Answer) abandonedFounding() uint64 {
+// abandonedUncleanRecovery returns the term of an unclean recovery by rule 4 that the member began and never wrote, or zero.
+// The register may have it or may yet get it, with this member as the only promiser. A history that did not list it would then seem left behind.
+func (a Answer) abandonedUncleanRecovery() uint64 {
 	if len(a.PromisedWith) == 1 && generationOf(a.Promised) > generationOf(a.Last.Term) {
 		return a.Promised
 	}
@@ -65,17 +66,17 @@ func (p Poll) goAlone(present []*Member) (decision Decision, possible bool) {
 		}
 		others := p.those(func(other *Member) bool { return other.Machine != m.Machine })
 		return Decision{
-			Action: Bootstrap, Proposer: m.Machine, Participants: []*Member{m}, Absent: machinesOf(others),
-			Alone: true, InSync: !inEveryQuorum, Founds: true, Register: p.Register,
+			Action: Recover, Proposer: m.Machine, Participants: []*Member{m}, Absent: machinesOf(others),
+			Alone: true, InSync: !inEveryQuorum, Unclean: true, Register: p.Register,
 		}, true
 	}
 	return Decision{}, false
 }
 
-// mayGoAlone reports whether a member's own log can be believed, and no bootstrap has left it out.
+// mayGoAlone reports whether a member's own log can be believed, and no recovery has left it out.
 func (p Poll) mayGoAlone(m *Member) bool {
-	// A bootstrap that it has promised, and whose entry it lacks, may have made the other two a quorum with no founding.
-	mayBeSpared := m.Lapsed && m.Promised > m.Last.Term && m.abandonedFounding() == 0
+	// A recovery that it has promised, and whose entry it lacks, may have made the other two a quorum with no unclean recovery.
+	mayBeSpared := m.Interrupted && m.Promised > m.Last.Term && m.abandonedUncleanRecovery() == 0
 	return m.Disk == Proven && !mayBeSpared && p.Register.Knows(m.Answer)
 }
 
@@ -118,7 +119,7 @@ func (p Poll) forgot(machine topology.NodeID) bool {
 	return slices.ContainsFunc(p.Members, func(m *Member) bool { return m.Machine == machine && m.Forgotten && !m.Present })
 }
 
-// couldBeQuorum reports whether some machines that take no part in a bootstrap could go on by themselves.
+// couldBeQuorum reports whether some machines that take no part in a recovery could go on by themselves.
 func (p Poll) couldBeQuorum(machines []topology.NodeID) bool {
 	hasLoneVoter := len(p.Register.Hosts) == 1 && slices.Contains(machines, p.Register.Hosts[0].Machine)
 	return len(machines) > p.Slots/2 || hasLoneVoter || p.HasOutsiders && slices.ContainsFunc(machines, p.forgot)

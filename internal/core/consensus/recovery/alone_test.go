@@ -47,7 +47,7 @@ func TestWhoMayGoAlone(t *testing.T) {
 			poll.Members[2].Machine, poll.Members[3].Machine = 3, 2
 		}
 		decision := Decide(poll)
-		if decision.Alone != want || (want && (!decision.Founds || decision.Proposer != 0)) {
+		if decision.Alone != want || (want && (!decision.Unclean || decision.Proposer != 0)) {
 			t.Errorf("%s: got %s, alone: %v", description, describe(decision), decision.Alone)
 		}
 	}

@@ -29,7 +29,7 @@ type Answer struct {
 	// Life is the first ID that the machine took with its present memento. It tells the machine from another that has had its name.
 	Life uint64
 	Host HostID
-	// Term is the least that a bootstrap must exceed, and Promised the latest that the member has promised.
+	// Term is the least that a recovery must exceed, and Promised the latest that the member has promised.
 	Term, Promised uint64
 	// MapVersion is that of the map which gave the member its list of the group's machines.
 	MapVersion    uint64
@@ -42,9 +42,9 @@ type Answer struct {
 	Damaged bool
 	// Trusted means that an operator has lately said that the disk was not restored. It is never set if the disk is Behind.
 	Trusted bool
-	// Lapsed means that a vacant slot may have been filled without the member's knowing. It has not run Raft
-	// since its process started, or since it promised a bootstrap that may fill the slot.
-	Lapsed bool
+	// Interrupted means that a vacant slot may have been filled without the member's knowing. It has not run Raft
+	// since its process started, or since it promised a recovery that may fill the slot.
+	Interrupted bool
 	// Copying means that the member is fetching a snapshot, or has no room to catch up, and can acknowledge nothing until that ends.
 	Copying bool
 	// Backlog is how many bytes of its state are kept only until others have them. Recovery makes no use of it.
@@ -63,13 +63,14 @@ type Answer struct {
 	Filled uint64
 	// History is what all of its log says.
 	History History
-	// SeenFounding is, for a strong log, the latest founding that the machine's regional log has seen committed, or zero. Its table may have writes from since then.
-	SeenFounding uint64
-	// PromisedWith has the lives of those who took part in the bootstraps that the member has promised, until it next runs Raft.
+	// SeenUncleanTerm is, for a strong log, the latest unclean recovery that the machine's regional log has seen
+	// committed, or zero. Its table may have writes from since then.
+	SeenUncleanTerm uint64
+	// PromisedWith has the lives of those who took part in the recoveries that the member has promised, until it next runs Raft.
 	// It also has the marks of WithRivals, and RivalAt is the term of the latest promise in which a name had another life than in the one before.
 	PromisedWith []uint64
 	RivalAt      uint64
-	// PromisedTo has the life of the proposer of each bootstrap that the member has promised with a later term than UnlistedThrough.
+	// PromisedTo has the life of the proposer of each recovery that the member has promised with a later term than UnlistedThrough.
 	PromisedTo      []uint64
 	UnlistedThrough uint64
 
@@ -121,7 +122,7 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Byte(byte(a.Disk))
 	w.Bool(a.Damaged)
 	w.Bool(a.Trusted)
-	w.Bool(a.Lapsed)
+	w.Bool(a.Interrupted)
 	w.Bool(a.Copying)
 	w.Uint(a.Backlog)
 	w.Uint(a.Near)
@@ -132,7 +133,7 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Fixed(a.Life)
 	w.Fixed(uint64(a.Host))
 	a.History.Encode(w)
-	w.Uint(a.SeenFounding)
+	w.Uint(a.SeenUncleanTerm)
 	EncodeIDs(w, a.PromisedWith)
 	w.Uint(a.RivalAt)
 	EncodeIDs(w, a.PromisedTo)
@@ -153,10 +154,10 @@ func DecodeAnswer(r *wire.Reader) Answer {
 	return Answer{
 		ID: r.Fixed(), Appends: r.Uint(), Term: r.Fixed(), Promised: r.Fixed(), MapVersion: r.Uint(),
 		Last: raftlog.DecodePoint(r), Applied: raftlog.DecodePoint(r), Leads: r.Bool(), Led: r.Bool(),
-		Disk: Disk(r.Byte()), Damaged: r.Bool(), Trusted: r.Bool(), Lapsed: r.Bool(), Copying: r.Bool(), Backlog: r.Uint(), Near: r.Uint(),
+		Disk: Disk(r.Byte()), Damaged: r.Bool(), Trusted: r.Bool(), Interrupted: r.Bool(), Copying: r.Bool(), Backlog: r.Uint(), Near: r.Uint(),
 		Base:    r.Uint(),
 		Running: DecodeVoters(r), Logged: DecodeVoters(r), Filled: r.Fixed(),
-		Life: r.Fixed(), Host: HostID(r.Fixed()), History: DecodeHistory(r), SeenFounding: r.Uint(),
+		Life: r.Fixed(), Host: HostID(r.Fixed()), History: DecodeHistory(r), SeenUncleanTerm: r.Uint(),
 		PromisedWith: DecodeIDs(r), RivalAt: r.Uint(), PromisedTo: DecodeIDs(r), UnlistedThrough: r.Uint(),
 		Register: DecodeRegister(r), Registers: r.Bool(), Strikes: decodeStrikes(r), Check: decodeCheck(r), MustWrite: r.More() && r.Bool(),
 	}

@@ -12,8 +12,9 @@ import (
 // lacks something that is known to be committed, one of those has gone back. Two things show that an entry was: another member has
 // applied it, or another region holds a write that came of it.
 //
-// A founding would outrank the real disks, so all such evidence is gathered first. Each member of a regional log that may need
-// one holds its own log against the other regions, and hears what the other logs on its disk have found (consensus/disk_check.go).
+// An unclean recovery would outrank the real disks, so all such evidence is gathered first. Each member of a regional
+// log that may need one holds its own log against the other regions, and hears what the other logs on its disk have
+// found (consensus/disk_check.go).
 
 // Check is what a member of a regional log has found in that way. A strong log's is zero, and so is that of a release before version 5.
 type Check struct {
@@ -63,10 +64,12 @@ func (p Poll) withExposedSnapshots() Poll {
 	if len(lacking) == 0 {
 		return p
 	}
-	// What followed the best of these logs took a quorum of its voters. Only a founding could go on without one, and they have missed none.
+	// What followed the best of these logs took a quorum of its voters. Only an unclean recovery could go on without
+	// one, and they have missed none.
 	voters := best(lacking).Logged.settled()
 	couldHaveHadIt := func(id uint64) bool { return !includes(lacking, MachineOf(id)) }
-	// The last member of an in-sync set needs no quorum, and until the register is heard they cannot tell that they have missed its founding.
+	// The last member of an in-sync set needs no quorum, and until the register is heard they cannot tell that they
+	// have missed its unclean recovery.
 	mayHaveGoneAlone := p.RegisterClosed && slices.ContainsFunc(best(lacking).History.InSync.Members, couldHaveHadIt)
 	if voters.Quorum(couldHaveHadIt) || mayHaveGoneAlone {
 		return p
@@ -83,7 +86,7 @@ func (p Poll) withSupplantedDisks() Poll {
 	supplanted := func(m *Member) bool {
 		host, known := m.History.Hosts.Of(m.Machine)
 		return m.Present && m.Disk == Unproven && known && host == m.Host && slices.ContainsFunc(p.Members, func(witness *Member) bool {
-			related := witness.Present && witness.History.Founding() == m.History.Founding()
+			related := witness.Present && witness.History.UncleanTerm() == m.History.UncleanTerm()
 			return related && m.Last.Before(witness.Last) && witness.History.Hosts.differ(m.Machine, m.Host)
 		})
 	}
@@ -102,13 +105,14 @@ func (p Poll) withBehind(wentBack func(*Member) bool) Poll {
 	})
 }
 
-// lacksCommittedEntry leaves out a member that has an excuse: it is known to be behind, or has missed a founding, or is in the middle of one.
-// A founding may itself have given the entry up, and its proposer applies its log before anyone else has that.
+// lacksCommittedEntry leaves out a member that has an excuse: it is known to be behind, or has missed an unclean
+// recovery, or is in the middle of one. An unclean recovery may itself have given the entry up, and its proposer
+// applies its log before anyone else has that.
 func (p Poll) lacksCommittedEntry(m *Member) bool {
 	if !m.Present || m.Disk == Behind || p.refutes(m) || m.idleSincePromise() || !p.Register.Knows(m.Answer) {
 		return false
 	}
-	if m.Check.Lacks && m.led() == m.History.Founding() {
+	if m.Check.Lacks && m.led() == m.History.UncleanTerm() {
 		return true
 	}
 	return p.Register.Latest() != 0 && slices.ContainsFunc(p.Members, func(witness *Member) bool {
@@ -144,7 +148,7 @@ func (p Poll) Exposes(machine topology.NodeID) bool {
 }
 
 // isRejoiningLoneVoter reports whether a member was left out by the last of its in-sync set, which is here with proof and is still
-// in every quorum. The register names such a member as soon as it asks to join, before its disk has the founding.
+// in every quorum. The register names such a member as soon as it asks to join, before its disk has the unclean recovery.
 func (p Poll) isRejoiningLoneVoter(m *Member) bool {
 	return slices.ContainsFunc(p.Members, func(last *Member) bool {
 		wasInSync := VoterOn(m.History.InSync.Members, last.Machine) != 0

@@ -44,7 +44,7 @@ func TestAWaitForLostDisksAlsoNamesAMemberThatLacksASentWrite(t *testing.T) {
 	}
 }
 
-func TestNoFoundingComesBeforeTheChecks(t *testing.T) {
+func TestNoUncleanRecoveryComesBeforeTheChecks(t *testing.T) {
 	expectDecisions(t, [][2]string{
 		{"rebooted, rebooted, rebooted asking", "await regions, trustable"},
 		{"rebooted, rebooted, rebooted unsure", "await siblings"},
@@ -86,12 +86,12 @@ func TestALaggardIsNotBlamedForWhatAnEarlierHostLacks(t *testing.T) {
 	for _, earlierHost := range []string{"rebooted", "proven"} {
 		poll := pollOf(earlierHost + " red witness lacking, rebooted red witness lacking, rebooted red witness ahead")
 		for _, m := range poll.Members {
-			m.History.Led = m.History.Founding()
+			m.History.Led = m.History.UncleanTerm()
 		}
 		third := poll.Members[2]
 		third.History.Hosts = third.History.Hosts.With(Hosts{{0, 1}})
 		third.History.Lives = WithLives(third.History.Lives, []uint64{NewID(0, 1<<20)})
-		if decision := Decide(poll); decision.Action != Bootstrap {
+		if decision := Decide(poll); decision.Action != Recover {
 			t.Errorf("%s: %s", earlierHost, describe(decision))
 		}
 	}

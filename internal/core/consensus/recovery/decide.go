@@ -24,7 +24,7 @@ type Member struct {
 	PredecessorOff bool
 	// DiskGivenUp means that an operator has given up the disks that it had before its present one.
 	DiskGivenUp bool
-	// Forgotten means that the strong log has given up its copy, and so may have lost a founding of its from the register.
+	// Forgotten means that the strong log has given up its copy, and so may have lost an unclean recovery of its from the register.
 	Forgotten bool
 	// InSync means that it has stayed up in its log's in-sync set, and knows of no excusal. Only the member that decides can say so.
 	InSync bool
@@ -64,7 +64,7 @@ type Poll struct {
 // anchored reports whether the group cannot have moved on without these members, if they are in every quorum.
 // It moves without a quorum of them only if all of that quorum was struck, with the word that it was not running.
 func (p Poll) anchored(participants []*Member) bool {
-	return p.HearsMost && slices.ContainsFunc(participants, func(m *Member) bool { return m.Disk == Proven && !m.Lapsed })
+	return p.HearsMost && slices.ContainsFunc(participants, func(m *Member) bool { return m.Disk == Proven && !m.Interrupted })
 }
 
 // Action is what a group without a leader should do.
@@ -73,8 +73,8 @@ type Action uint8
 const (
 	// Elect means that the voters which are running can elect a leader among themselves.
 	Elect Action = iota
-	// Bootstrap means that Proposer should start the group again.
-	Bootstrap
+	// Recover means that Proposer should start the group again.
+	Recover
 	// AwaitMachines means that the machines in Absent may hold the only copy of an entry.
 	AwaitMachines
 	// AwaitRegions means that the log may have lost entries, which only the other regions can rule out.
@@ -90,7 +90,7 @@ const (
 // Decision is an action and what goes with it.
 type Decision struct {
 	Action Action
-	// Absent is, for AwaitMachines, who is waited for, and for Bootstrap, who is left out without being struck.
+	// Absent is, for AwaitMachines, who is waited for, and for Recover, who is left out without being struck.
 	Absent []topology.NodeID
 	// Trustable means, while the group waits, that an operator's word for the running machines' disks would end the wait.
 	Trustable bool
@@ -107,7 +107,7 @@ type Decision struct {
 	// Unrelated lists, for AwaitEmptying, the machines whose logs would give way to that of Proposer.
 	Unrelated []topology.NodeID
 
-	// The rest is for Bootstrap.
+	// The rest is for Recover.
 	Proposer     topology.NodeID
 	Participants []*Member
 	// Kept, unless it is empty, is a configuration with a vacant slot, whose machines must stay the voters.
@@ -116,8 +116,8 @@ type Decision struct {
 	// InSync means that it may only because of an in-sync set, whose arbiters must first grant that.
 	Alone, InSync bool
 	Doubt         Doubt
-	// Founds means that the bootstrap is a founding. It must then be entered in the register, which must still be Register.
-	Founds   bool
+	// Unclean means that the recovery is an unclean recovery. It must then be entered in the register, which must still be Register.
+	Unclean  bool
 	Register Register
 	// GivenUp lists the struck machines that may hold the only copy of an entry.
 	GivenUp []topology.NodeID
@@ -132,7 +132,7 @@ func Explain(poll Poll) Decision {
 		striking := poll.withoutOutdatedStrikes().with(func(m *Member) { m.Struck = !m.Present })
 		striking.allTold = true
 		// While some disk is known to have gone back, a word for all of them would be false.
-		decision.Trustable = Decide(trusting).Action == Bootstrap && !decision.besideSuspect
+		decision.Trustable = Decide(trusting).Action == Recover && !decision.besideSuspect
 		decision.MayBeRunning = Decide(striking).MayBeRunning
 		decision.TooFew = count(poll.Members, func(m *Member) bool { return (m.Present || m.Damaged) && canWrite(m) }) <= poll.Slots/2
 	}
@@ -163,20 +163,20 @@ func Decide(poll Poll) Decision {
 		return Decision{Action: Elect}
 	}
 	// An election that needs a slow voter is slow, and so is every step of swapping a newcomer in afterwards.
-	// A bootstrap gives the newcomer its vote in two round trips, and the slow member is then not needed.
+	// A recovery gives the newcomer its vote in two round trips, and the slow member is then not needed.
 	if electable(working) && !hasNewcomer(prompt, present) {
 		return Decision{Action: Elect}
 	}
 
-	decision := poll.bootstrapWith(working)
+	decision := poll.recoverWith(working)
 	mayPromise := poll.those(func(m *Member) bool { return m.Present && !(m.Hung && m.MustWrite) })
-	if decision.Action != Bootstrap && len(mayPromise) > len(working) && poll.remembered(working, best(mayPromise).Logged) {
+	if decision.Action != Recover && len(mayPromise) > len(working) && poll.remembered(working, best(mayPromise).Logged) {
 		// A hung member cannot write, but it can still say where its log ends, and give up its ID.
-		if withHung := poll.bootstrapWith(mayPromise); withHung.Action == Bootstrap {
+		if withHung := poll.recoverWith(mayPromise); withHung.Action == Recover {
 			decision = withHung
 		}
 	}
-	if decision.Action != Bootstrap && electable(working) {
+	if decision.Action != Recover && electable(working) {
 		return Decision{Action: Elect}
 	}
 	if decision.Action == AwaitMachines || decision.Action == AwaitRegions {
@@ -187,15 +187,16 @@ func Decide(poll Poll) Decision {
 	return decision
 }
 
-// remembered reports whether a bootstrap that only these members write down would be known to every quorum of the voters.
+// remembered reports whether a recovery that only these members write down would be known to every quorum of the voters.
 // Outside a move any majority will do. In one, newcomers can make up that majority, and the old voters' disks would not show that they had had votes.
 func (p Poll) remembered(writers []*Member, voters Voters) bool {
 	return len(p.Members) == p.Slots || voters.Quorum(func(id uint64) bool { return !IsVacant(id) && includes(writers, MachineOf(id)) })
 }
 
 // withoutStaleProofs takes the proof from each member whose name has voted on another machine, since a memento speaks
-// only for what its own machine acknowledged. It takes every proof and word if the group has been founded again
-// without any sound member's knowing. That founding had a majority of the names, so these are not the machines or disks that it had.
+// only for what its own machine acknowledged. It takes every proof and word if the group has been recovered uncleanly
+// without any sound member's knowing. That unclean recovery had a majority of the names, so these are not the machines
+// or disks that it had.
 func (p Poll) withoutStaleProofs() Poll {
 	sound := p.those(func(m *Member) bool { return isSound(m) && !m.copiesLoneVoter() })
 	leftBehind := !slices.ContainsFunc(sound, func(m *Member) bool { return p.Register.Knows(m.Answer) }) ||
@@ -218,7 +219,7 @@ func (p Poll) withoutStaleProofs() Poll {
 // A disk that may have gone back is still a witness of what it has seen, unless it is of an unrelated history.
 func (p Poll) refutes(m *Member) bool {
 	return m.Disk == Proven && slices.ContainsFunc(p.Members, func(other *Member) bool {
-		related := other.Present && slices.Contains(other.History.Foundings, m.History.Founding())
+		related := other.Present && slices.Contains(other.History.UncleanTerms, m.History.UncleanTerm())
 		return (isSound(other) || related) && other.Refutes(m.Life, m.Last)
 	})
 }
@@ -262,7 +263,7 @@ func electable(members []*Member) bool {
 // A swap that is only logged does not count while a member is copying, since it may commit only after the copy.
 //
 // Nor does the newcomer of a move, unless an election would have to wait for such a copy. It has no vote to get back, and a
-// bootstrap that is begun for its sake takes the IDs of those who are electing a leader.
+// recovery that is begun for its sake takes the IDs of those who are electing a leader.
 func hasNewcomer(candidates, members []*Member) bool {
 	someCopying := slices.ContainsFunc(members, func(m *Member) bool { return m.Copying })
 	return slices.ContainsFunc(candidates, func(candidate *Member) bool {
@@ -273,14 +274,14 @@ func hasNewcomer(candidates, members []*Member) bool {
 	})
 }
 
-// bootstrapWith applies the rules in the package's comment to those who would take part.
-func (p Poll) bootstrapWith(participants []*Member) Decision {
+// recoverWith applies the rules in the package's comment to those who would take part.
+func (p Poll) recoverWith(participants []*Member) Decision {
 	decision := p.applyRules(participants)
-	if decision.Action != Bootstrap {
+	if decision.Action != Recover {
 		return decision
 	}
 	decision.Register = p.Register
-	// An outsider's leftover may have the founding that was seen, so that is then left to Among.
+	// An outsider's leftover may have the unclean recovery that was seen, so that is then left to Among.
 	if unrelated := decision.unrelated(!decision.MayLose(), decision.MayLose() && !p.HasOutsiders); len(unrelated) > 0 {
 		return Decision{Action: AwaitEmptying, Proposer: decision.Proposer, Unrelated: unrelated}
 	}
@@ -318,10 +319,10 @@ func (p Poll) applyRules(participants []*Member) Decision {
 	}
 
 	decision := p.check(participants, absent, struck)
-	if decision.Action != Bootstrap && vouched && alone && includes(participants, kept.Vacancy()) {
+	if decision.Action != Recover && vouched && alone && includes(participants, kept.Vacancy()) {
 		// The voter that vouches was in every quorum, so the other may be replaced. The register then stops that one from doing the same.
 		// A newcomer will not do for the third machine: the other rules count on a majority of the old names knowing of any move.
-		return Decision{Action: Bootstrap, Absent: absent, Proposer: bestProven(participants).Machine, Participants: participants, Founds: true}
+		return Decision{Action: Recover, Absent: absent, Proposer: bestProven(participants).Machine, Participants: participants, Unclean: true}
 	}
 	return decision
 }
@@ -331,7 +332,7 @@ func (p Poll) keepVacancy(kept Voters, pair []*Member, alone bool) Decision {
 	if len(p.SilentOutsiders) > 0 && count(pair, isTrusted) == 0 && !p.anchored(pair) {
 		return Decision{Action: AwaitMachines, Absent: p.SilentOutsiders}
 	}
-	decision := Decision{Action: Bootstrap, Proposer: bestProven(pair).Machine, Participants: pair, Kept: kept, Founds: alone}
+	decision := Decision{Action: Recover, Proposer: bestProven(pair).Machine, Participants: pair, Kept: kept, Unclean: alone}
 	// It is given time to answer, since its log would show it if an operator had had the slot filled.
 	if slices.ContainsFunc(p.Members, func(m *Member) bool { return m.Machine == kept.Vacancy() && !m.Present }) {
 		decision.Absent = []topology.NodeID{kept.Vacancy()}
@@ -401,8 +402,8 @@ func (p Poll) check(participants []*Member, absent, struck []topology.NodeID) De
 	case mayLose && (p.Isolated || p.RegisterClosed):
 		return Decision{Action: AwaitRegions}
 	}
-	decision := Decision{Action: Bootstrap, Absent: absent, Proposer: proposer.Machine, Participants: participants, Doubt: doubt}
-	decision.Founds = mayLose || lacksNeededVoter || doubtsLoneVoter
+	decision := Decision{Action: Recover, Absent: absent, Proposer: proposer.Machine, Participants: participants, Doubt: doubt}
+	decision.Unclean = mayLose || lacksNeededVoter || doubtsLoneVoter
 	if mayLose {
 		decision.GivenUp = struck
 	}
@@ -421,7 +422,7 @@ func (m *Member) openVacancy(participants []*Member) uint64 {
 func (p Poll) replaced(participants []*Member) (machines []topology.NodeID) {
 	// The best log may be a snapshot, and the register may have missed a swap that was made in a cut. So each has a say.
 	logged := best(participants).History
-	if latest := p.Register.Latest(); latest != 0 && !slices.Contains(logged.Foundings, latest) {
+	if latest := p.Register.Latest(); latest != 0 && !slices.Contains(logged.UncleanTerms, latest) {
 		logged = History{}
 	}
 	for _, m := range participants {
@@ -453,7 +454,7 @@ func (p Poll) vouches(m *Member, members []*Member) (kept Voters, found bool) {
 		dropped := func(id uint64) bool { return !IsVacant(id) && VoterOn(other.Logged.Incoming, MachineOf(id)) == 0 }
 		return m.Last.Before(other.Last) && (other.Logged.Vacancy() != vacant || slices.ContainsFunc(committed.Incoming, dropped))
 	})
-	// In a move, two machines outside the pair can be a quorum of a bootstrap whose entry neither of the pair ever gets.
+	// In a move, two machines outside the pair can be a quorum of a recovery whose entry neither of the pair ever gets.
 	promisedAway := slices.ContainsFunc(members, func(other *Member) bool {
 		outsiders := slices.DeleteFunc(slices.Clone(other.PromisedWith), func(life uint64) bool { return IsVacant(life) || committed.inPair(MachineOf(life)) })
 		return committed.inPair(other.Machine) && len(outsiders) > p.Slots/2
@@ -483,7 +484,7 @@ func (p Poll) provenVacancy(members []*Member) (kept Voters, alone, found bool) 
 			return other.Machine != m.Machine && committed.inPair(other.Machine) && isSound(other)
 		})
 		// The word that a machine is powered off needs no register, so the member must also have stayed up.
-		if seconded || !m.Lapsed && !p.RegisterClosed && p.Register.Knows(m.Answer) {
+		if seconded || !m.Interrupted && !p.RegisterClosed && p.Register.Knows(m.Answer) {
 			return committed, !seconded, true
 		}
 	}
@@ -520,7 +521,7 @@ func bestProven(participants []*Member) *Member {
 			limit = m
 		}
 	}
-	// A proof says nothing of a founding that went on without its disk, as a lone voter's does.
+	// A proof says nothing of an unclean recovery that went on without its disk, as a lone voter's does.
 	for _, m := range participants {
 		if m.Trusted && m.History.succeeds(limit.History) && limit.Last.Before(m.Last) {
 			limit = m
@@ -536,7 +537,7 @@ func bestProven(participants []*Member) *Member {
 // doubt says how far the proven participants are from being in every quorum.
 func (p Poll) doubt(participants []*Member, proposer *Member, someAbsent bool) Doubt {
 	// In a move, a newcomer that has never had a vote has lost nothing, however empty its disk. The best log
-	// can say so only if nobody is absent or a quorum of its voters is here with proof, and if no bootstrap
+	// can say so only if nobody is absent or a quorum of its voters is here with proof, and if no recovery
 	// that it lacks may have given the newcomer one.
 	// Nor can a log that names a machine which has left, for it is from before an earlier move.
 	// An operator's word for a quorum of its voters stands in for those absent: any new vote needed one of that quorum.
@@ -577,9 +578,10 @@ func (p Poll) doubt(participants []*Member, proposer *Member, someAbsent bool) D
 
 // unlistedVoters returns the machines that may have a vote, though the map does not make them members. They count as absent.
 //
-// A map drops a machine only once the log has committed its leaving, so if the sound disks meet every quorum, the best of them no
-// longer names it. If that one does, the map may be of a history that was given up, and so may the proof of the machine's successor.
-// A founding that a sound member has promised, and that the best log lacks, may likewise have given votes to all who took part.
+// A map drops a machine only once the log has committed its leaving, so if the sound disks meet every quorum, the best
+// of them no longer names it. If that one does, the map may be of a history that was given up, and so may the proof of
+// the machine's successor. An unclean recovery that a sound member has promised, and that the best log lacks, may
+// likewise have given votes to all who took part.
 func (p Poll) unlistedVoters(participants []*Member) []topology.NodeID {
 	sound := slices.DeleteFunc(slices.Clone(participants), func(m *Member) bool { return !isSound(m) })
 	if len(sound) == 0 {
@@ -588,8 +590,9 @@ func (p Poll) unlistedVoters(participants []*Member) []topology.NodeID {
 	latest := best(sound)
 	ids := slices.Concat(latest.Logged.Incoming, latest.Logged.Outgoing)
 	for _, m := range sound {
-		// Two histories may have used the same generation, so it is the member's own log that shows the promise to be of a founding.
-		if generationOf(m.Promised) > generationOf(m.Last.Term) && !slices.Contains(latest.History.Foundings, m.Promised) {
+		// Two histories may have used the same generation, so it is the member's own log that shows the promise to be
+		// of an unclean recovery.
+		if generationOf(m.Promised) > generationOf(m.Last.Term) && !slices.Contains(latest.History.UncleanTerms, m.Promised) {
 			ids = append(ids, m.PromisedWith...)
 		}
 	}
@@ -602,11 +605,11 @@ func (p Poll) unlistedVoters(participants []*Member) []topology.NodeID {
 	return unlisted
 }
 
-// mayHaveLetIn reports whether the member has promised a bootstrap that the best log lacks, and that may have taken effect.
+// mayHaveLetIn reports whether the member has promised a recovery that the best log lacks, and that may have taken effect.
 //
-// Nobody gets a bootstrap's entry before its proposer has it on disk, and in its memento. So if that very machine takes part, with
+// Nobody gets a recovery's entry before its proposer has it on disk, and in its memento. So if that very machine takes part, with
 // proof, and has no better log, the entry never left it. Nor will it: by taking part, it drops any proposal that it still has under way.
-// Such a bootstrap did no more than to have some members take new IDs, as a restart does.
+// Such a recovery did no more than to have some members take new IDs, as a restart does.
 func (m *Member) mayHaveLetIn(best raftlog.Point, participants []*Member) bool {
 	mayHaveWritten := func(life uint64) bool {
 		return !slices.ContainsFunc(participants, func(proposer *Member) bool { return proposer.Life == life && proposer.Disk == Proven && !proposer.Hung })

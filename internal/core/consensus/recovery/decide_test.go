@@ -31,7 +31,7 @@ var (
 var traits = map[string]func(*Member){
 	"proven":    func(*Member) {},
 	"voting":    func(m *Member) { m.ID, m.Running = NewID(m.Machine, 0), m.Logged },
-	"back":      func(m *Member) { m.Lapsed = true },
+	"back":      func(m *Member) { m.Interrupted = true },
 	"led":       func(m *Member) { m.Led = true },
 	"rebooted":  func(m *Member) { m.Disk = Unproven },
 	"trusted":   func(m *Member) { m.Disk, m.Trusted = Unproven, true },
@@ -51,7 +51,7 @@ var traits = map[string]func(*Member){
 	"off":       func(m *Member) { *m = Member{Machine: m.Machine, Struck: true, PoweredOff: true} },
 	"told":      func(m *Member) { m.Strikes = Strikes{0, 1, 2, 3, 4, 5, 6, 7, 8} },
 	"later":     func(m *Member) { m.Last.Term = 9 },
-	"heir":      func(m *Member) { m.Last.Term, m.History.Foundings = 9, []uint64{7} },
+	"heir":      func(m *Member) { m.Last.Term, m.History.UncleanTerms = 9, []uint64{7} },
 	"filled":    func(m *Member) { m.Filled = VacantID(2, 0) },
 	"elsewhere": func(m *Member) { m.Host = 1 },
 	"fenced":    func(m *Member) { m.PredecessorOff = true },
@@ -63,9 +63,9 @@ var traits = map[string]func(*Member){
 	"named":     func(m *Member) { m.Check.Named = true },
 	"successor": func(m *Member) { m.Life = NewID(m.Machine, 1<<20) },
 	"witness":   func(m *Member) { m.History.Lives, m.History.Hosts = full.Incoming, Hosts{{0, 0}, {1, 0}, {2, 0}} },
-	"red":       func(m *Member) { m.History.Foundings = []uint64{3} },
-	"blue":      func(m *Member) { m.History.Foundings = []uint64{4} },
-	"purple":    func(m *Member) { m.History.Foundings = []uint64{4, 3} },
+	"red":       func(m *Member) { m.History.UncleanTerms = []uint64{3} },
+	"blue":      func(m *Member) { m.History.UncleanTerms = []uint64{4} },
+	"purple":    func(m *Member) { m.History.UncleanTerms = []uint64{4, 3} },
 	"vacant":    func(m *Member) { m.Logged = vacant },
 	"vacating":  func(m *Member) { m.Logged = Voters{Incoming: vacant.Incoming, Outgoing: full.Incoming} },
 	"filling":   func(m *Member) { m.Logged = filling },
@@ -78,13 +78,13 @@ var traits = map[string]func(*Member){
 }
 
 // pollOf reads members that are parted by commas. After a semicolon may come "isolated", "outsider", and "away", which
-// is isolated from one region only, so that the register is open. "Founded" adds a founding that only an heir has.
+// is isolated from one region only, so that the register is open. "Founded" adds an unclean recovery that only an heir has.
 func pollOf(description string) Poll {
 	members, region, _ := strings.Cut(description, ";")
 	poll := Poll{Slots: 3, allTold: true, Isolated: region != "" && region != " founded"}
 	poll.RegisterClosed = poll.Isolated && !strings.Contains(region, "away")
 	if strings.Contains(region, "founded") {
-		poll.Register.Foundings = []uint64{7}
+		poll.Register.UncleanTerms = []uint64{7}
 	}
 	poll.HearsMost = strings.Contains(region, "most")
 	if strings.Contains(region, "outsider") {
@@ -109,7 +109,7 @@ func pollOf(description string) Poll {
 
 func describe(d Decision) string {
 	text := [...]string{"elect", "bootstrap", "await", "await regions", "await emptying", "take leftover", "await siblings"}[d.Action]
-	if d.Action == Bootstrap {
+	if d.Action == Recover {
 		var machines []topology.NodeID
 		for _, m := range d.Participants {
 			machines = append(machines, m.Machine)
@@ -134,9 +134,9 @@ func describe(d Decision) string {
 	if d.MayBeRunning {
 		text += ", if off"
 	}
-	// A doubt that no word has ended always makes a founding.
-	if d.Action == Bootstrap && d.Founds != !left(d.Doubt, d.Participants).None() {
-		text += fmt.Sprint(", founds: ", d.Founds)
+	// A doubt that no word has ended always makes an unclean recovery.
+	if d.Action == Recover && d.Unclean != !left(d.Doubt, d.Participants).None() {
+		text += fmt.Sprint(", founds: ", d.Unclean)
 	}
 	return text
 }
@@ -415,7 +415,7 @@ func drawPoll(random *rand.Rand, members, slots int, voters Voters) (poll Poll, 
 	return poll, quorum
 }
 
-// flaw says how a bootstrap could lose the entry that a quorum has committed, or returns "".
+// flaw says how a recovery could lose the entry that a quorum has committed, or returns "".
 func flaw(poll Poll, quorum []int, d Decision) string {
 	left := d.Doubt
 	for _, m := range poll.those(isTrusted) {
@@ -427,7 +427,8 @@ func flaw(poll Poll, quorum []int, d Decision) string {
 	})
 	survives := count(d.Participants, func(m *Member) bool { return m.Last == holding }) > 0
 	leftOut := count(poll.Members, func(m *Member) bool { return !m.Struck && !includes(d.Participants, m.Machine) })
-	// These logs have no foundings to tell an abandoned history by, so only a proof by members that can write rules one out.
+	// These logs have no unclean recoveries to tell an abandoned history by, so only a proof by members that can write
+	// rules one out.
 	mayBeMisled := !d.Doubt.None() || count(d.Participants, canWrite) < len(d.Participants)
 
 	switch {
@@ -445,7 +446,7 @@ func flaw(poll Poll, quorum []int, d Decision) string {
 	return ""
 }
 
-func TestNoBootstrapLosesACommittedEntryWithoutSayingSo(t *testing.T) {
+func TestNoRecoveryLosesACommittedEntryWithoutSayingSo(t *testing.T) {
 	for name, group := range map[string]struct {
 		members, slots int
 		voters         Voters
@@ -466,7 +467,7 @@ func TestNoBootstrapLosesACommittedEntryWithoutSayingSo(t *testing.T) {
 				}
 			}
 			decision := Decide(poll)
-			if decision.Action != Bootstrap {
+			if decision.Action != Recover {
 				continue
 			}
 			if found := flaw(poll, quorum, decision); found != "" {

@@ -5,11 +5,11 @@
 //
 // Raft assumes that a disk never goes back, and no disk can show that it has not. So a voter ID lives only as
 // long as its process. A machine that restarts takes a new ID, which the leader swaps in for the old. If too
-// few old IDs are left to elect a leader, the group is bootstrapped again.
+// few old IDs are left to elect a leader, the group is recovered.
 //
-// # A bootstrap
+// # A recovery
 //
-// A bootstrap is one round of Paxos whose value is a whole log. The member with the best log picks a term
+// A recovery is one round of Paxos whose value is a whole log. The member with the best log picks a term
 // above all that it has heard of, and asks the participants to promise it. A member promises only if its ID
 // and its log are still as it answered. It then takes a new ID, so the old group has lost its vote, and
 // records the term on its disk. With every promise in hand, the proposer appends an entry that makes the new
@@ -18,19 +18,19 @@
 // That loses nothing if every quorum which the group can have had includes a participant whose disk is
 // proven, meaning that it is known to hold all that its machine ever acknowledged. The best proven log then has
 // every committed entry, by the argument for Raft's own elections. The old group can commit no more, since each of
-// its quorums lacks that participant's old ID. And any earlier bootstrap had that participant's promise, so
+// its quorums lacks that participant's old ID. And any earlier recovery had that participant's promise, so
 // its term is lower and its log can never be chosen over this one's.
 //
 // # The rules
 //
-// A group is bootstrapped when one of these holds:
+// A group is recovered when one of these holds:
 //
 //  1. The members that are absent or unproven are fewer than a majority. Every quorum then has a proven participant.
 //  2. A proven participant's log shows that one of three voter slots is vacant, so that it is in every quorum.
 //     With the other voter, the slot stays vacant. With the machine whose slot it is, the other voter is left out.
-//     The two voters never change while the slot is vacant, and neither may have promised a bootstrap that needs neither.
+//     The two voters never change while the slot is vacant, and neither may have promised a recovery that needs neither.
 //  3. Every member takes part. The best log is then the best that is left anywhere, but it may lack entries whose
-//     every copy went back. The bootstrap entry carries that Doubt to the state machine. If the disks that are empty
+//     every copy went back. The recovery entry carries that Doubt to the state machine. If the disks that are empty
 //     or known to have gone back could be a quorum, an operator must first give up the ones that they replace (see lost.go).
 //     So the members first look for signs of that, in the other regions and in the other logs on their disks (see check.go).
 //  4. No other rule holds, and a proven member is in every quorum: it is the only voter, or is beside a vacant slot that is marked
@@ -38,13 +38,13 @@
 //     So may a member of an in-sync set whose arbiters have granted that, since nobody has applied an entry that it lacks.
 //
 // A lone voter is a quorum that rule 1 does not count on. So a copy of its log proves nothing, no word makes up for
-// having missed its founding, and while the best sound log has
-// such a mark and one of its two voters is not sound, any bootstrap is a founding. So it is while that log has an in-sync set with a member
-// that is neither sound nor excused. Only groups that have machines outside their
-// roster use the mark: where every machine has every shard, a lone voter would have no other shard to spare.
-// A strong log that has given up a silent machine's copy may have lost its founding. That machine is then taken to have gone alone, if it could have.
+// having missed its unclean recovery, and while the best sound log has such a mark and one of its two voters is not
+// sound, any recovery is an unclean recovery. So it is while that log has an in-sync set with a member that is neither
+// sound nor excused. Only groups that have machines outside their roster use the mark: where every machine has every
+// shard, a lone voter would have no other shard to spare. A strong log that has given up a silent machine's copy may
+// have lost its unclean recovery. That machine is then taken to have gone alone, if it could have.
 //
-// In a move, rule 1 does not count a newcomer that the best log shows never to have had a vote. A promise of a later bootstrap
+// In a move, rule 1 does not count a newcomer that the best log shows never to have had a vote. A promise of a later recovery
 // casts doubt on that, unless its proposer takes part with proof, and so shows that it never wrote the entry.
 //
 // An operator can stand in for a proof. Trusting a disk makes it count as proven, and striking a machine
@@ -54,33 +54,35 @@
 // put back with its proof, and could not tell that from a restart. A name that is back on the same host has no such predecessor.
 // Nor does a strike cover what the machine may have committed since the order (see strikes.go).
 //
-// # Foundings
+// # Unclean recoveries
 //
-// Some bootstraps make a claim that the members' disks cannot bear out alone. Each of these is a founding:
+// Some recoveries make a claim that the members' disks cannot bear out alone. Each of these is an unclean recovery:
 //
-//   - One with a Doubt that no word has ended. It may not have heard of earlier bootstraps, with higher terms.
+//   - One with a Doubt that no word has ended. It may not have heard of earlier recoveries, with higher terms.
 //   - One that leaves out a voter beside a vacant slot. That voter goes on believing that it is in every quorum.
 //   - One by rule 2 in which no other disk is sound. The voucher may be such a voter.
-//   - One by rule 4, and one that such a bootstrap may have come before.
+//   - One by rule 4, and one that such a recovery may have come before.
 //
-// A founding of a regional log is entered in a Register, which the strong log keeps, and only if no other has been
+// An unclean recovery of a regional log is entered in a Register, which the strong log keeps, and only if no other has been
 // since it was decided. Its term is of a generation that the register gave out to it alone, before anyone promised it. So of two histories the later has the
-// higher terms, whatever any clock said, and a member that has missed a founding can be told so. Only an operator's
-// word that a voter is powered off leaves it out with no founding, and so a voucher by rule 2 must also have stayed up.
+// higher terms, whatever any clock said, and a member that has missed an unclean recovery can be told so. Only an operator's
+// word that a voter is powered off leaves it out with no unclean recovery, and so a voucher by rule 2 must also have stayed up.
 //
 // A strong log has nobody to keep its register, and a register may itself be lost. So each log's History lists the
-// foundings that it comes after. If the best log's does not list another participant's, terms cannot rank the two, and the group waits.
-// So it does if a participant's regional log has seen a founding that the best log does not list.
+// unclean recoveries that it comes after. If the best log's does not list another participant's, terms cannot rank the
+// two, and the group waits. So it does if a participant's regional log has seen an unclean recovery that the best log
+// does not list.
 //
 // # Leftovers
 //
-// The roster comes from the shard map, which may itself be of a history that was given up. So a machine that a map takes a log from
-// keeps its copy, as a leftover, until a leader of that log releases it. And a bootstrap that may lose entries first hears the machines
-// outside its roster. It waits for any that still runs the log, and while those that are silent could be a quorum. It waits even for
-// one that is silent, or dead, unless the participants' logs bear out the map's word that it has no vote. Leftovers are then
-// ranked with the participants' logs, and if one is the best, the proposer copies it and decides again. To the rules above that is
-// just one more disk that has been exchanged for another. A leftover has no vote and gives no promise.
-// Under rule 1, a machine that the sound disks still give a vote, and that the map does not list, counts as one more that is absent.
+// The roster comes from the shard map, which may itself be of a history that was given up. So a machine that a map
+// takes a log from keeps its copy, as a leftover, until a leader of that log dismisses it. And a recovery that may lose
+// entries first hears the machines outside its roster. It waits for any that still runs the log, and while those that
+// are silent could be a quorum. It waits even for one that is silent, or dead, unless the participants' logs bear out
+// the map's word that it has no vote. Leftovers are then ranked with the participants' logs, and if one is the best,
+// the proposer copies it and decides again. To the rules above that is just one more disk that has been exchanged for
+// another. A leftover has no vote and gives no promise. Under rule 1, a machine that the sound disks still give a vote,
+// and that the map does not list, counts as one more that is absent.
 //
 // Machines that the map has removed are asked too, outside the frames that members exchange. If one has served in a history that
 // the best log never heard of, the group waits. A silent one may be scrapped or may have the only copy of a write, and the participants'
@@ -89,5 +91,5 @@
 // since it may be as old as the disks.
 //
 // Nodes also refuse a map that would put a copy out of reach, unless several have it (topology.Map.Abandoned), and the log that
-// agrees on the map makes no such bootstrap until all its participants have the proposer's.
+// agrees on the map makes no such recovery until all its participants have the proposer's.
 package recovery

@@ -7,7 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// Doubt is what a bootstrap could not prove: that its log has every entry which was ever committed.
+// Doubt is what a recovery could not prove: that its log has every entry which was ever committed.
 // The zero Doubt means that it could. A Doubt is a value, and no method changes one in place.
 type Doubt struct {
 	// Needed is how many more proven disks it would have taken.

@@ -79,7 +79,7 @@ func DecodeHosts(r *wire.Reader) (hosts Hosts) {
 }
 
 // hostsFollow opens a History or a Register that names hosts. One that names none, as all in data folder 10,
-// opens with the count of its foundings, which is at most mostFoundings.
+// opens with the count of its unclean recoveries, which is at most mostUncleanTerms.
 const hostsFollow = 0x7f
 
 func encodeOpening(w *wire.Writer, hosts Hosts) {

@@ -13,13 +13,13 @@ func TestAHistoryAndARegisterReadBackWithOrWithoutHosts(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 500 {
 		var history History
-		for range random.IntN(mostFoundings + 1) {
-			history.Foundings = append(history.Foundings, random.Uint64())
+		for range random.IntN(mostUncleanTerms + 1) {
+			history.UncleanTerms = append(history.UncleanTerms, random.Uint64())
 		}
 		for machine := range random.IntN(4) {
 			history.Hosts = append(history.Hosts, Hosting{topology.NodeID(1000 * machine), HostID(random.Uint64())})
 		}
-		register := Register{Foundings: history.Foundings, Hosts: history.Hosts, Reserved: random.Uint64()}
+		register := Register{UncleanTerms: history.UncleanTerms, Hosts: history.Hosts, Reserved: random.Uint64()}
 		var w wire.Writer
 		history.Encode(&w)
 		register.Encode(&w)
@@ -35,7 +35,7 @@ func TestARegisterOfDataFolder10IsRead(t *testing.T) {
 	EncodeIDs(&w, []uint64{7, 3})
 	EncodeIDs(&w, []uint64{11})
 	w.Fixed(9)
-	want := Register{Foundings: []uint64{7, 3}, Founders: []uint64{11}, Reserved: 9}
+	want := Register{UncleanTerms: []uint64{7, 3}, Promisers: []uint64{11}, Reserved: 9}
 	if got := DecodeRegister(wire.NewReader(w.Bytes)); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}

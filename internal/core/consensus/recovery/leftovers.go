@@ -60,10 +60,10 @@ type Outsider struct {
 	Removed bool
 }
 
-// MayLose reports whether a bootstrap has a doubt that no word has ended. Only such a one can have the wrong roster:
+// MayLose reports whether a recovery has a doubt that no word has ended. Only such a one can have the wrong roster:
 // any other has a sound member of every quorum, and a machine that never was a member has no proof to give.
 func (d Decision) MayLose() bool {
-	return d.Action == Bootstrap && !left(d.Doubt, d.Participants).None()
+	return d.Action == Recover && !left(d.Doubt, d.Participants).None()
 }
 
 // mayHaveVoted reports whether the participants' own logs leave it open that an outsider was a voter when the log last ran.
@@ -91,7 +91,7 @@ func (d Decision) mayHaveServed(outsider topology.NodeID, place Place) bool {
 	return registered || place.Strong
 }
 
-// Among returns what becomes of a bootstrap that MayLose, once the copies outside its roster are ranked with those in it.
+// Among returns what becomes of a recovery that MayLose, once the copies outside its roster are ranked with those in it.
 func (d Decision) Among(outsiders []Outsider, place Place) Decision {
 	awaited := d.outdatedStrikes(outsiders, place)
 	var silent, away []topology.NodeID
@@ -137,7 +137,7 @@ func (d Decision) Among(outsiders []Outsider, place Place) Decision {
 	for _, o := range removed {
 		// A machine that has really left holds at most a past of the best log.
 		theirs := Answer{Last: o.Last, History: o.History}.led()
-		if theirs != 0 && (!slices.Contains(leading.History.Foundings, theirs) || leading.Last.Before(o.Last)) {
+		if theirs != 0 && (!slices.Contains(leading.History.UncleanTerms, theirs) || leading.Last.Before(o.Last)) {
 			unrelated = append(unrelated, o.Machine)
 		}
 	}
@@ -153,26 +153,26 @@ func (d Decision) Among(outsiders []Outsider, place Place) Decision {
 	return d
 }
 
-// Release is what a member's answer lets a machine do with a copy that its map no longer gives it.
-type Release uint8
+// Disposal is what a member's answer lets a machine do with a copy that its map no longer gives it.
+type Disposal uint8
 
 const (
 	// Keep means that the copy may yet be needed.
-	Keep Release = iota
-	// SetAside means that the group has been founded since, or elsewhere, and may lack what the copy has.
+	Keep Disposal = iota
+	// SetAside means that the group has been recovered uncleanly since, or elsewhere, and may lack what the copy has.
 	SetAside
 	// Erase means that the group has all of the copy that was ever committed.
 	Erase
 )
 
-// Releases says what may become of a machine's leftover copy. Only a leader that can do without the machine lets it go.
-func (a Answer) Releases(machine topology.NodeID, leftover Copy) Release {
+// DisposalOf says what may become of a machine's leftover copy. Only a leader that can do without the machine lets it go.
+func (a Answer) DisposalOf(machine topology.NodeID, leftover Copy) Disposal {
 	switch {
 	case !a.Leads || a.Running.Names(machine) || a.Logged.Names(machine):
 		return Keep
-	case a.Applied.Before(leftover.Last) && slices.Contains(leftover.History.Foundings, a.History.Founding()):
+	case a.Applied.Before(leftover.Last) && slices.Contains(leftover.History.UncleanTerms, a.History.UncleanTerm()):
 		return Keep // the leader may have been replaced without knowing
-	case a.History.Founding() == leftover.History.Founding() && !a.Applied.Before(leftover.Last):
+	case a.History.UncleanTerm() == leftover.History.UncleanTerm() && !a.Applied.Before(leftover.Last):
 		return Erase
 	}
 	return SetAside

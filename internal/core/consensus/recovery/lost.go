@@ -8,13 +8,13 @@ import (
 
 // A machine's disk is lost if the machine has voted, and now runs on a disk that is empty or is known to be older.
 // The disk that it voted with may still exist, as when the wrong volume was attached. If such disks could be a quorum, they
-// may hold the only copies of a write, and that write cannot be merged in once the log has gone on without it. So a bootstrap
+// may hold the only copies of a write, and that write cannot be merged in once the log has gone on without it. So a recovery
 // that may lose entries waits, until enough of those disks are back or an operator has given them up.
 //
 // A disk that is merely unproven is not lost. It looks the same after every power cut, from which a group recovers by itself,
 // once the members have made sure that nothing shows otherwise (see check.go).
 
-// waitForDisks returns what a bootstrap must wait for on that account, if anything.
+// waitForDisks returns what a recovery must wait for on that account, if anything.
 func (p Poll) waitForDisks(d Decision) (wait Decision, waits bool) {
 	if !d.MayLose() || !p.wasFounded(d.Participants) {
 		return Decision{}, false
@@ -52,7 +52,7 @@ func (m *Member) earlierDisksGivenUp() bool { return m.DiskGivenUp || m.Predeces
 
 func (a Answer) isEmpty() bool { return a.Last == raftlog.Genesis }
 
-// wasFounded reports whether anything shows that the log has had a bootstrap. In a new cluster nothing does.
+// wasFounded reports whether anything shows that the log has had a recovery. In a new cluster nothing does.
 func (p Poll) wasFounded(participants []*Member) bool {
 	return p.KnownFounded || p.Register.Latest() != 0 || slices.ContainsFunc(participants, func(m *Member) bool {
 		ranRaft := m.Promised != 0 && !m.idleSincePromise() // which its memento shows, if the machine has not rebooted
@@ -62,20 +62,22 @@ func (p Poll) wasFounded(participants []*Member) bool {
 
 func (p Poll) hasLostDisk(m *Member, d Decision) bool {
 	_, registered := p.Register.Hosts.Of(m.Machine)
-	// A founding may be entered and then dropped for a later bootstrap, whose proposer has only the entry to show that it was there.
-	missedFounding := registered && max(m.Promised, m.History.At) < p.Register.Latest() && !p.Register.Knows(m.Answer)
+	// An unclean recovery may be entered and then dropped for a later recovery, whose proposer has only the entry to
+	// show that it was there.
+	missedUncleanRecovery := registered && max(m.Promised, m.History.At) < p.Register.Latest() && !p.Register.Knows(m.Answer)
 	if m.Machine == d.Proposer && p.mayBeUnwritten(d.Participants) {
-		missedFounding = false
+		missedUncleanRecovery = false
 	}
 	knownBehind := m.Disk == Behind && !m.overruled
-	if !knownBehind && !missedFounding {
+	if !knownBehind && !missedUncleanRecovery {
 		return false
 	}
 	return (registered || p.hasHadVote(m, d.Participants)) && !d.coversEarlierDisks(m)
 }
 
-// mayBeUnwritten reports whether the latest founding may have been entered in the register, and its proposer then have lost power
-// before it wrote the entry. A proposer records no promise of its own, so its disk would look like one from before that founding.
+// mayBeUnwritten reports whether the latest unclean recovery may have been entered in the register, and its proposer
+// then have lost power before it wrote the entry. A proposer records no promise of its own, so its disk would look like
+// one from before that unclean recovery.
 func (p Poll) mayBeUnwritten(participants []*Member) bool {
 	return len(participants) == 1 || slices.ContainsFunc(participants, func(m *Member) bool {
 		return m.Promised >= p.Register.Latest() && m.idleSincePromise()
@@ -87,8 +89,8 @@ func (p Poll) hasHadVote(m *Member, participants []*Member) bool {
 	return len(p.Members) == p.Slots || slices.ContainsFunc(participants, func(other *Member) bool { return other.Logged.Names(m.Machine) })
 }
 
-// coversEarlierDisks reports whether a member's earlier disks were accounted for by a bootstrap that it promised, and that was
-// cut short. The member has acknowledged nothing since. So it is enough that the best log has that bootstrap's entry, or that
+// coversEarlierDisks reports whether a member's earlier disks were accounted for by a recovery that it promised, and that was
+// cut short. The member has acknowledged nothing since. So it is enough that the best log has that recovery's entry, or that
 // no log has had a leader, as when the power fails while a new cluster starts.
 func (d Decision) coversEarlierDisks(m *Member) bool {
 	if !m.idleSincePromise() {
@@ -98,5 +100,5 @@ func (d Decision) coversEarlierDisks(m *Member) bool {
 	return !everLed || d.proposer().History.At >= m.Promised
 }
 
-// idleSincePromise reports whether the member has promised a bootstrap, and has not run Raft since.
+// idleSincePromise reports whether the member has promised a recovery, and has not run Raft since.
 func (a Answer) idleSincePromise() bool { return len(a.PromisedWith) > 0 }

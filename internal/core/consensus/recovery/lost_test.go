@@ -20,9 +20,9 @@ func TestLostDisksThatCouldBeAQuorumAreWaitedFor(t *testing.T) {
 	})
 }
 
-func TestDisksFromBeforeAFoundingThatTheyVotedInAreLost(t *testing.T) {
+func TestDisksFromBeforeAnUncleanRecoveryThatTheyVotedInAreLost(t *testing.T) {
 	poll := pollOf("rebooted, rebooted, rebooted; founded")
-	if decision := Decide(poll); decision.Action != Bootstrap {
+	if decision := Decide(poll); decision.Action != Recover {
 		t.Errorf("with no votes on record: %s", describe(decision))
 	}
 	poll.Register.Hosts = Hosts{{0, 0}, {1, 0}, {2, 0}}
@@ -31,11 +31,11 @@ func TestDisksFromBeforeAFoundingThatTheyVotedInAreLost(t *testing.T) {
 	}
 }
 
-func TestABootstrapThatWasCutShortLosesNoDisk(t *testing.T) {
+func TestARecoveryThatWasCutShortLosesNoDisk(t *testing.T) {
 	const term = 7
 	promising := func(description string, at uint64) Decision {
 		poll := pollOf(description)
-		poll.Members[0].History = History{Foundings: []uint64{term}, At: at, Led: term}
+		poll.Members[0].History = History{UncleanTerms: []uint64{term}, At: at, Led: term}
 		for _, m := range poll.Members {
 			if m.Last == raftlog.Genesis {
 				m.Promised, m.PromisedWith = term+1, full.Incoming
@@ -43,7 +43,7 @@ func TestABootstrapThatWasCutShortLosesNoDisk(t *testing.T) {
 		}
 		return Decide(poll)
 	}
-	if decision := promising("rebooted heir, empty, empty", term+1); decision.Action != Bootstrap {
+	if decision := promising("rebooted heir, empty, empty", term+1); decision.Action != Recover {
 		t.Errorf("with the bootstrap's entry: %s", describe(decision))
 	}
 	if decision := promising("rebooted heir, empty, empty", term); !decision.LostDisks {
@@ -55,26 +55,27 @@ func TestAProposerThatLostPowerBeforeItsEntryHasLostNoDisk(t *testing.T) {
 	alone := pollOf("rebooted; founded")
 	alone.Slots, alone.Register.Hosts = 1, Hosts{{0, 0}}
 	alone.Members[0].Logged = Voters{Incoming: oldVoters(0)}
-	// The third was left out of that founding.
+	// The third was left out of that unclean recovery.
 	three := pollOf("rebooted, rebooted, rebooted; founded")
 	three.Register.Hosts = Hosts{{0, 0}, {1, 0}, {2, 0}}
 	three.Members[1].Promised, three.Members[1].PromisedWith = three.Register.Latest(), oldVoters(0, 1)
 	for _, poll := range []Poll{alone, three} {
-		if decision := Decide(poll); decision.Action != Bootstrap {
+		if decision := Decide(poll); decision.Action != Recover {
 			t.Errorf("of %d: %s", poll.Slots, describe(decision))
 		}
 	}
 }
 
-// A founding was entered in the register and dropped. The bootstrap that took its place does not list it, and its third member has since forfeited its proof.
-func TestTheProposerOfABootstrapAfterAFoundingThatWasDroppedHasLostNoDisk(t *testing.T) {
+// An unclean recovery was entered in the register and dropped. The recovery that took its place does not list it, and
+// its third member has since forfeited its proof.
+func TestTheProposerOfARecoveryAfterAnUncleanRecoveryThatWasDroppedHasLostNoDisk(t *testing.T) {
 	poll := pollOf("rebooted later, rebooted later, behind later; founded")
 	poll.Register.Hosts = Hosts{{0, 0}, {1, 0}, {2, 0}}
 	for _, m := range poll.Members {
 		m.History.At = m.Last.Term
 	}
 	poll.Members[1].Promised = poll.Members[1].Last.Term
-	if decision := Decide(poll); decision.Action != Bootstrap {
+	if decision := Decide(poll); decision.Action != Recover {
 		t.Error(describe(decision))
 	}
 }

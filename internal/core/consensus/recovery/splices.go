@@ -7,24 +7,24 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// Splice is where a bootstrap with a Doubt began to add to a log. A disk that it did not hear may have entries beyond.
+// Splice is where a recovery with a Doubt began to add to a log. A disk that it did not hear may have entries beyond.
 type Splice struct {
-	Term uint64 // the bootstrap's
-	// Kept is the end of the log that it went on from, and Founding the one that began that log's history.
-	Kept     raftlog.Point
-	Founding uint64
+	Term uint64 // the recovery's
+	// Kept is the end of the log that it went on from, and UncleanTerm the unclean recovery that began that log's history.
+	Kept        raftlog.Point
+	UncleanTerm uint64 `json:"Founding"` // nodes exchange a Copy as JSON, under this name
 }
 
 // Splices lists those in one log, oldest first, from version.Fourth on. It is a value, as a History is.
 type Splices []Splice
 
-// then forgets the oldest beyond mostFoundings.
+// then forgets the oldest beyond mostUncleanTerms.
 func (s Splices) then(next Splice) Splices {
-	return append(slices.Clone(s[max(0, len(s)+1-mostFoundings):]), next)
+	return append(slices.Clone(s[max(0, len(s)+1-mostUncleanTerms):]), next)
 }
 
 // Dropped reports whether this history's log may lack an entry that was committed in another, which ends at last and has
-// a history of its own. If the splices cannot tell, known is false, and FoundedWithout must do.
+// a history of its own. If the splices cannot tell, known is false, and RecoveredWithout must do.
 //
 // The first splice that the other log lacks decides. As in a Raft election, a log of the same history that is no less
 // up to date has all of another's committed entries. Every later splice kept that much.
@@ -42,7 +42,7 @@ func (h History) Dropped(own History, last raftlog.Point) (dropped, known bool) 
 		return true, true
 	}
 	isRival := len(own.Splices) > 0 && !slices.Contains(h.Splices, own.Splices[len(own.Splices)-1])
-	return false, since[0].Founding == own.Founding() && !isRival
+	return false, since[0].UncleanTerm == own.UncleanTerm() && !isRival
 }
 
 // splicesFollow opens a History that has any, as hostsFollow does one that names hosts.
@@ -57,7 +57,7 @@ func (s Splices) encode(w *wire.Writer) {
 	for _, splice := range s {
 		w.Uint(splice.Term)
 		splice.Kept.Encode(w)
-		w.Uint(splice.Founding)
+		w.Uint(splice.UncleanTerm)
 	}
 }
 

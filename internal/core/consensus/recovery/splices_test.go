@@ -11,9 +11,9 @@ import (
 func TestWhatSplicesSayOfAnotherLog(t *testing.T) {
 	at := func(term, index uint64) raftlog.Point { return raftlog.Point{Term: term, Index: index} }
 	first, second, third := Splice{10, raftlog.Genesis, 0}, Splice{20, at(12, 7), 10}, Splice{30, at(21, 90), 20}
-	present := History{Foundings: []uint64{30, 20, 10}, Splices: Splices{first, second, third}}
-	earlier := History{Foundings: []uint64{10}, Splices: Splices{first}}
-	rival := History{Foundings: []uint64{10}, Splices: Splices{first, {11, at(10, 3), 10}}}
+	present := History{UncleanTerms: []uint64{30, 20, 10}, Splices: Splices{first, second, third}}
+	earlier := History{UncleanTerms: []uint64{10}, Splices: Splices{first}}
+	rival := History{UncleanTerms: []uint64{10}, Splices: Splices{first, {11, at(10, 3), 10}}}
 	for name, test := range map[string]struct {
 		theirs, own    History
 		last           raftlog.Point
@@ -24,7 +24,7 @@ func TestWhatSplicesSayOfAnotherLog(t *testing.T) {
 		"one entry more":                 {present, earlier, at(12, 8), true, true},
 		"later terms than any splice":    {present, earlier, at(40, 2), true, true},
 		"a rival's, with earlier terms":  {present, rival, at(11, 5), false, false},
-		"from before the first recorded": {History{Splices: Splices{third}}, History{Foundings: []uint64{10}}, at(12, 8), false, false},
+		"from before the first recorded": {History{Splices: Splices{third}}, History{UncleanTerms: []uint64{10}}, at(12, 8), false, false},
 		"of the later history":           {earlier, present, at(31, 99), false, false},
 	} {
 		if dropped, known := test.theirs.Dropped(test.own, test.last); dropped != test.dropped || known != test.known {

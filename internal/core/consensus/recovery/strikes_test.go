@@ -25,7 +25,7 @@ func TestAStrikeHoldsWhileEachQuorumHasAWitness(t *testing.T) {
 		poll := pollOf(members)
 		poll.allTold = false
 		got := Explain(poll)
-		if (got.Action == Bootstrap) != (awaited == nil) || !slices.Equal(got.Absent, awaited) || got.MayBeRunning {
+		if (got.Action == Recover) != (awaited == nil) || !slices.Equal(got.Absent, awaited) || got.MayBeRunning {
 			t.Errorf("%s: got %q, want it to await %v", members, describe(got), awaited)
 		}
 	}
@@ -50,7 +50,7 @@ func TestAStrikeNeedsWitnessesInTheRostersOfOtherMapsToo(t *testing.T) {
 		decision := Decide(pollOf(example.members))
 		decision.Register.Hosts = Hosts{{Machine: struck}, {Machine: registered}}
 		got := decision.Among([]Outsider{{Machine: struck, Struck: true}, example.other}, Place{Slots: 3})
-		if (got.Action == Bootstrap) != (example.awaited == nil) || !slices.Equal(got.Absent, example.awaited) {
+		if (got.Action == Recover) != (example.awaited == nil) || !slices.Equal(got.Absent, example.awaited) {
 			t.Errorf("%s: got %q, want it to await %v", name, describe(got), example.awaited)
 		}
 	}

@@ -98,7 +98,7 @@ func (m *Model) canCommit(log group) bool {
 	return log.majority(m.present) && !slices.ContainsFunc(log, stranded)
 }
 
-// registers reports whether a region can enter a founding of its log in the strong log.
+// registers reports whether a region can enter an unclean recovery of its log in the strong log.
 func (m *Model) registers(id topology.ShardID, region hlc.Region) bool {
 	return !m.facts.CutOff[region] && m.StrongLogWorks(id)
 }

@@ -183,10 +183,10 @@ func (l *lane) run(event func()) {
 		return
 	}
 	l.node.SetTime(b.time())
-	if l.node.Lapse() == nil {
+	if l.node.LongPause() == nil {
 		event()
 	}
-	switch reason := l.node.Lapse(); {
+	switch reason := l.node.LongPause(); {
 	case b.machine.boot != b: // another lane has met the lapse, within a Visit
 	case reason != nil:
 		w.Tracef(b.machine.Name, "restarts: %v", reason)

@@ -58,7 +58,7 @@ func (c *checker) judge(read *attempt) (buried []burial) {
 	case read.key.kind == reservable:
 		j.checkStock()
 		return nil
-	case read.view.totalOnly && read.key.kind <= cart:
+	case read.view.totalOnly && read.key.kind <= hash:
 		j.checkFieldCount()
 		return nil
 	case read.view.totalOnly:
@@ -67,7 +67,7 @@ func (c *checker) judge(read *attempt) (buried []burial) {
 	case read.key.expires:
 		j.judgeExpiring()
 		return nil
-	case read.key.kind == thread && read.view.from == entryID{}:
+	case read.key.kind == redisStream && read.view.from == entryID{}:
 		j.checkTotalHasNotFallen(int64(len(read.view.shown)))
 	}
 	for _, w := range read.view.shown {

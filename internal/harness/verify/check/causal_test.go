@@ -158,7 +158,7 @@ func TestDeletions(t *testing.T) {
 	})
 }
 
-func TestThreads(t *testing.T) {
+func TestRedisStreams(t *testing.T) {
 	run(t, []example{
 		{"a late entry takes its place", nothing, `
 			ann causal XADD t * text a -> 9-1

@@ -29,7 +29,7 @@ type Promise string
 const (
 	Linearizable Promise = "linearizable" // strong operations, also among weaker writes
 	Causal       Promise = "causal"       // a reply includes its token's past, and that of all it shows
-	OneOrder     Promise = "one order"    // everyone agrees which write won, and how a thread runs
+	OneOrder     Promise = "one order"    // everyone agrees which write won, and how a Redis stream runs
 	Regional     Promise = "a bare command sees its region"
 	Fresh        Promise = "a fresh read is within its bound"
 	Snapshot     Promise = "a causal MGET is a snapshot"

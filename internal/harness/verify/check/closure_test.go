@@ -65,7 +65,7 @@ func TestOneReplyIsCausallyClosed(t *testing.T) {
 	}
 }
 
-func TestTheLengthOfAThread(t *testing.T) {
+func TestTheLengthOfARedisStream(t *testing.T) {
 	const counted = `
 		ann causal XADD t * text a -> 1-0
 		bob causal XLEN t -> 1

@@ -10,7 +10,7 @@ import (
 
 // These checks are for keys that get deadlines. Clocks may be wrong by any amount, so they mostly ask only that a
 // lifetime of a year or more does not end. Nothing deletes such a key, and each HSET names a new field, so whatever is
-// missing from a cart has expired. A value that expires is a lock, and has only strong writes. If the history knows the
+// missing from a hash has expired. A value that expires is a lock, and has only strong writes. If the history knows the
 // clocks' errors, a lock must not go earlier than those allow.
 const longLifetime = 365 * 24 * time.Hour
 

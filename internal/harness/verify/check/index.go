@@ -33,8 +33,8 @@ type kind uint8
 
 const (
 	value kind = iota
-	cart       // a value is checked as a cart with one nameless field
-	thread
+	hash       // a value is checked as a hash with one nameless field
+	redisStream
 	tally      // a count whose increments are distinct powers of four, so that a total names them
 	count      // any other count
 	reservable // a count that takes reservations
@@ -59,8 +59,8 @@ type effect uint8
 const (
 	assign   effect = iota // gives a field a value; the later timestamp wins
 	erase                  // takes a field's value away; the later timestamp wins
-	add                    // adds to a count or a thread
-	sweep                  // removes whatever it saw of a cart or a count
+	add                    // adds to a count or a Redis stream
+	sweep                  // removes whatever it saw of a hash or a count
 	schedule               // sets or removes a deadline
 )
 
@@ -85,7 +85,7 @@ type write struct {
 	// stamped means that it certainly competes by timestamp. A deletion that
 	// found nothing may have left no trace.
 	stamped bool
-	entry   entryID // of a thread entry, once someone has seen it
+	entry   entryID // of a Redis stream entry, once someone has seen it
 	entryBy *attempt
 
 	after past // what it carried, whichever attempt took effect
@@ -115,10 +115,10 @@ var syntaxes = map[string]syntax{
 	"GET": {value, []int{2}, false}, "SET": {value, []int{3, 4, 5, 6}, true},
 	"PEXPIRE": {value, []int{3}, true}, "PERSIST": {value, []int{2}, true},
 	"DEL": {value, []int{2}, true}, "DELIFEQ": {value, []int{3}, true},
-	"HGET": {cart, []int{3}, false}, "HGETALL": {cart, []int{2}, false},
-	"HLEN": {cart, []int{2}, false}, "HSET": {cart, []int{4}, true}, "HDEL": {cart, []int{3}, true},
-	"XRANGE": {thread, []int{4}, false}, "XREVRANGE": {thread, []int{6}, false},
-	"XLEN": {thread, []int{2}, false}, "XADD": {thread, []int{5}, true},
+	"HGET": {hash, []int{3}, false}, "HGETALL": {hash, []int{2}, false},
+	"HLEN": {hash, []int{2}, false}, "HSET": {hash, []int{4}, true}, "HDEL": {hash, []int{3}, true},
+	"XRANGE": {redisStream, []int{4}, false}, "XREVRANGE": {redisStream, []int{6}, false},
+	"XLEN": {redisStream, []int{2}, false}, "XADD": {redisStream, []int{5}, true},
 	"INCRBY": {count, []int{3}, true}, "INCREX": {count, []int{4, 6, 8}, true},
 	"SADD":    {count, []int{3}, true}, // see sets.go
 	"RESERVE": {reservable, []int{6}, true},
@@ -257,7 +257,7 @@ func (k *key) describeWrites() error {
 		w.possible = w.possible && !w.conditionFailed()
 		adds := (w.effect == assign || w.effect == add) && w.previous == nil
 		switch {
-		case w.effect == sweep && (k.kind == thread || k.kind >= count), w.effect == assign && k.kind > cart:
+		case w.effect == sweep && (k.kind == redisStream || k.kind >= count), w.effect == assign && k.kind > hash:
 			return fmt.Errorf("the checker does not understand %v on this type of key", w.Words)
 		case adds && k.kind < count && k.byValue[w.value] != nil:
 			return fmt.Errorf("%s is written to %s twice, so a read of it names no one write", w.value, k.name)

@@ -16,8 +16,8 @@ const (
 
 // state is a key as strong operations see it.
 type state struct {
-	holders [maxFields]*write // of a value or cart: the write that each field owes its value, or its absence, to
-	members uint64            // of a thread or tally: the numbers of the writes that it is made of
+	holders [maxFields]*write // of a value or hash: the write that each field owes its value, or its absence, to
+	members uint64            // of a Redis stream or tally: the numbers of the writes that it is made of
 	total   int64             // of a count
 	arrived uint64            // which of the model's arrivals have happened
 
@@ -58,7 +58,7 @@ func newModel(key *key, record *history.History) (m *model, fits bool) {
 		return m, len(m.arrivals) == 0
 	case reservable:
 		return m, len(m.arrivals) == 0 && len(m.fields) <= maxReservationIDs
-	case thread, tally:
+	case redisStream, tally:
 		return m, len(key.writes) <= maxMembers
 	}
 	return m, len(m.fields) <= maxFields && len(m.arrivals) <= maxMembers
@@ -94,11 +94,11 @@ func (m *model) read(read *attempt) step {
 	switch {
 	case m.key.kind >= count:
 		return func(s state) []state { return only(s, s.total == view.total) }
-	case view.totalOnly && m.key.kind == cart:
+	case view.totalOnly && m.key.kind == hash:
 		return func(s state) []state { return only(s, s.liveFields() == view.total) }
 	case view.totalOnly:
 		return func(s state) []state { return only(s, int64(bits.OnesCount64(s.members)) == view.total) }
-	case m.key.kind == thread, m.key.kind == tally:
+	case m.key.kind == redisStream, m.key.kind == tally:
 		return m.readMembers(read)
 	}
 	return func(s state) []state {
@@ -147,7 +147,7 @@ func (m *model) addArrivals(w *write) {
 		})
 	}
 	for index, field := range m.fields {
-		if m.key.kind > cart || !w.touches(field) {
+		if m.key.kind > hash || !w.touches(field) {
 			continue
 		}
 		arrive(func(s state) []state {
@@ -203,7 +203,7 @@ func (m *model) apply(w *write, s state) (after state, reply string, applied boo
 		return applyToCount(w, s)
 	case reservable:
 		return m.applyToStock(w, s)
-	case thread, tally:
+	case redisStream, tally:
 		if s.members |= 1 << w.number; w.effect == sweep {
 			s.members = 0
 		}

@@ -9,9 +9,9 @@ import (
 // checkOrder checks that one order of a key's writes fits all that was seen.
 func (c *checker) checkOrder(key *key) {
 	switch key.kind {
-	case thread:
+	case redisStream:
 		c.checkEntryOrder(key)
-	case value, cart:
+	case value, hash:
 		c.checkWinners(key)
 	}
 }

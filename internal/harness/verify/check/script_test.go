@@ -20,7 +20,7 @@ import (
 // runs from second n to n and a half, unless a span is given. "final" marks a
 // final read, and "destroyed=2.7" a write that had no copy left from then on. "eu=2.7" says that
 // eu had a copy of it until then, and "redone=3" that its ONCE id took effect anew. A result in
-// capitals, other than OK, is an error. A cart reads as "field value ...", and a thread as "id=text ...".
+// capitals, other than OK, is an error. A hash reads as "field value ...", and a Redis stream as "id=text ...".
 // "unnamed" marks a command that was sent with no level and token, and carries only its session's.
 func script(t *testing.T, text string) *history.History {
 	t.Helper()

@@ -12,7 +12,7 @@ import (
 //
 //   - A set whose members are distinct powers of four, and are removed all at once, is a tally of their sum.
 //   - So is a sorted set with one member, which is incremented by such numbers and removed.
-//   - A sorted set that gets only ZADD is a cart, whose values are the scores.
+//   - A sorted set that gets only ZADD is a hash, whose values are the scores.
 //
 // A reply that has no such meaning becomes one of no kind, which checkReplies reports.
 
@@ -34,10 +34,10 @@ func withSetsRestated(record *history.History) *history.History {
 	return &restated
 }
 
-func restate(operation *history.Operation, isCart bool) {
+func restate(operation *history.Operation, isHash bool) {
 	words := operation.Words
 	switch name, key := words[0], words[1]; {
-	case name == "SREM", name == "ZREM" && !isCart, name == "ZREMRANGEBYSCORE" && !isCart:
+	case name == "SREM", name == "ZREM" && !isHash, name == "ZREMRANGEBYSCORE" && !isHash:
 		operation.Words = []string{"DEL", key}
 	case name == "ZINCRBY" && len(words) == 4:
 		operation.Words = []string{"INCRBY", key, words[2]}
@@ -47,7 +47,7 @@ func restate(operation *history.Operation, isCart bool) {
 	case name == "SMEMBERS":
 		operation.Words = []string{"GET", key}
 		restateReply(operation, sumOfMembers)
-	case name == "ZRANGE" && isCart:
+	case name == "ZRANGE" && isHash:
 		operation.Words = []string{"HGETALL", key}
 		restateReply(operation, scoresByMember)
 	case name == "ZRANGE":

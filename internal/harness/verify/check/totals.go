@@ -34,7 +34,7 @@ func (j *judgement) checkFieldCount() {
 	}
 }
 
-// checkTotal bounds a count, or a thread's length, that does not name its parts.
+// checkTotal bounds a count, or a Redis stream's length, that does not name its parts.
 func (j *judgement) checkTotal() {
 	read, total := j.read, j.read.view.total
 	var least, most, certain int64
@@ -79,9 +79,9 @@ func (j *judgement) checkTotalHasNotFallen(total int64) {
 	}
 }
 
-// share returns what a write adds to a count, or to a thread's length.
+// share returns what a write adds to a count, or to a Redis stream's length.
 func (w *write) share() int64 {
-	if w.key.kind == thread {
+	if w.key.kind == redisStream {
 		return 1
 	}
 	return w.amount

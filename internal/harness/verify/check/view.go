@@ -71,15 +71,15 @@ func (c *checker) decode(read *attempt) *view {
 		r.view.field, r.view.oneField = words[2], true
 		r.showField(words[2], reply)
 	case words[0] == "HGETALL":
-		r.showCart(reply.Items)
+		r.showHash(reply.Items)
 	case words[0] == "XRANGE", words[0] == "XREVRANGE":
-		r.showThread(reply.Items)
+		r.showRedisStream(reply.Items)
 	case words[0] == "XADD":
 		r.place(read.write, reply.Text)
 		return nil
 	case words[0] == "GET", words[0] == "INCRBY", words[0] == "XLEN", words[0] == "HLEN":
 		r.showTotal(reply)
-	case words[0] == "HSET", words[0] == "HDEL", words[0] == "DEL" && read.key.kind <= cart:
+	case words[0] == "HSET", words[0] == "HDEL", words[0] == "DEL" && read.key.kind <= hash:
 		r.showFound(reply)
 	default:
 		return nil
@@ -125,7 +125,7 @@ func (r *reader) showField(field string, reply history.Reply) {
 	}
 }
 
-func (r *reader) showCart(items []history.Reply) {
+func (r *reader) showHash(items []history.Reply) {
 	for index := 0; index < len(items); index += 2 {
 		if index+1 == len(items) || index > 0 && items[index-2].Text >= items[index].Text {
 			r.reject(Protocol, nil, "#%d does not give fields and values in order of field", r.read.ID)
@@ -135,7 +135,7 @@ func (r *reader) showCart(items []history.Reply) {
 	}
 }
 
-func (r *reader) showThread(entries []history.Reply) {
+func (r *reader) showRedisStream(entries []history.Reply) {
 	limit, newestFirst := r.read.option("COUNT")
 	if newestFirst {
 		entries = slices.Clone(entries)
@@ -163,7 +163,7 @@ func (r *reader) showThread(entries []history.Reply) {
 	}
 }
 
-// place notes the id of a thread entry, which must be the same for everyone.
+// place notes the id of a Redis stream entry, which must be the same for everyone.
 func (r *reader) place(w *write, text string) {
 	first, second, _ := strings.Cut(text, "-")
 	milliseconds, firstErr := strconv.ParseUint(first, 10, 64)

@@ -8,7 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// Item is one live cell: a key's plain value, a cart's field or a thread's entry. From format 2 on, it may
+// Item is one live cell: a key's plain value, a hash's field or a Redis stream's entry. From format 2 on, it may
 // instead be the deadline of a key that has such cells.
 type Item struct {
 	Key   []byte

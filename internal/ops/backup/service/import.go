@@ -20,7 +20,7 @@ const MostImported = 1000
 
 // importPage makes one eventual write for each key of a page. Such a write is
 // stamped above its token and does not wait for it, so the backup's cut serves
-// as the token: whatever is added to a restored thread then comes after its entries.
+// as the token: whatever is added to a restored Redis stream then comes after its entries.
 func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, error) {
 	if max(request.Vector.Latest(), request.Renewed) > hlc.Horizon {
 		return hlc.Vector{}, errors.New("the backup's cut is a timestamp that no cluster can have issued")
@@ -49,7 +49,7 @@ func (s *Service) importItems(ctx context.Context, page archive.Page, model comm
 			return hlc.Vector{}, fmt.Errorf("the page has a key of %d bytes", len(item.Key))
 		}
 		if string(item.Key) == ClaimKey {
-			continue // a cart or a thread by that name would hide the claim, which could then never be deleted
+			continue // a hash or a Redis stream by that name would hide the claim, which could then never be deleted
 		}
 		imported, err := commandOf(item)
 		if err != nil {

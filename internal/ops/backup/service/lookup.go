@@ -45,7 +45,7 @@ func (s *snapshot) encodeCells(w *wire.Writer, items []archive.Item) {
 			gone = deadline.Pending() && deadline.Phase == cell.Lapsed && s.expires(plain, deadline.At)
 		}
 		held := s.cell(item.Key, string(item.Name))
-		expired := held.Leftover(plain.Cell)
+		expired := held.Remnant(plain.Cell)
 		if gone {
 			expired = held.Retract()
 		}

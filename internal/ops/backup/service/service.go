@@ -198,7 +198,7 @@ func (s *Service) attainable(request Message) (hlc.Vector, error) {
 	err := s.withReplica(request.Shard, func(held *replica.Replica) {
 		for _, origin := range s.region.Others() {
 			arrived := held.Regional().Showable()[origin]
-			if request.Enough[origin] != 0 && arrived < s.layout().ReleasedAt(request.Shard, origin) {
+			if request.Enough[origin] != 0 && arrived < s.layout().ShardReleasedAt(request.Shard, origin) {
 				past[origin] = min(past[origin], max(arrived, request.Enough[origin]))
 			}
 		}

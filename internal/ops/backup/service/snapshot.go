@@ -68,7 +68,7 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 			cover = plain.Cell.Cover()
 		}
 		if plain.Cell.HasHadDeadline() && strings.HasPrefix(found.place, plain.place) {
-			found.Cell = found.Cell.Merge(found.Cell.Leftover(plain.Cell)).Shown(&cover.From)
+			found.Cell = found.Cell.Merge(found.Cell.Remnant(plain.Cell)).Shown(&cover.From)
 		}
 		deadline := found.Cell.Deadline()
 		if found.Cell.Leased() {

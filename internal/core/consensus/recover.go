@@ -14,18 +14,18 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// A group that can elect no leader is bootstrapped again by the member that package recovery names:
+// A group that can elect no leader is recovered by the member that package recovery names:
 //
-//  0. If the bootstrap may lose entries, it first hears the machines outside the roster (census.go).
-//     If it founds a regional log again, the register gives it a generation (founding.go).
+//  0. If the recovery may lose entries, it first hears the machines outside the roster (census.go).
+//     If it is an unclean recovery of a regional log, the register gives it a generation (unclean_recovery.go).
 //  1. It sends each participant a prepare. One whose ID and log are still as it answered
 //     takes a new ID, records the term, and sends a promise.
-//  2. If the bootstrap founds a regional log again, it is entered in the register (founding.go).
+//  2. If it is an unclean recovery of a regional log, it is entered in the register (unclean_recovery.go).
 //  3. The proposer appends an entry that makes the new IDs the voters, and treats
 //     its whole log as committed. Nothing is served from it until a majority has it, and has a leader.
 //  4. The others see themselves listed, and fetch as any newcomer does.
-type bootstrap struct {
-	// term is that of the bootstrap for which this member took its ID, or zero.
+type attempt struct {
+	// term is that of the recovery for which this member took its ID, or zero.
 	term uint64
 
 	// The rest is the proposer's, and fresh is nil on any other member.
@@ -96,9 +96,9 @@ func (g *Group) poll() recovery.Poll {
 	return poll
 }
 
-func (g *Group) tickBootstrap() {
+func (g *Group) tickRecovery() {
 	m := g.member
-	if m.bootstrap.fresh != nil {
+	if m.attempt.fresh != nil {
 		g.pressForPromises()
 		return
 	}
@@ -116,7 +116,7 @@ func (g *Group) tickBootstrap() {
 	if decision.Action != recovery.Elect {
 		m.inSync.excuseAbsent(g, poll)
 	}
-	if decision.Action != recovery.Bootstrap || decision.Proposer != g.self {
+	if decision.Action != recovery.Recover || decision.Proposer != g.self {
 		m.rejoin.undecidedAt, m.census = g.Clock.Elapsed(), census{}
 		// Deciding is costly, and in a cut every strong log waits. This adds at most a thirtieth to a wait.
 		m.rejoin.reconsiderAt = g.Clock.Elapsed() + min(waited/30, longestBetweenDecisions)
@@ -144,7 +144,7 @@ func (g *Group) tickBootstrap() {
 		return
 	}
 	if generation, ready := g.generationFor(decision); ready {
-		g.proposeBootstrap(decision, generation)
+		g.proposeRecovery(decision, generation)
 	}
 }
 
@@ -166,7 +166,7 @@ func (g *Group) awaitsMap(decision recovery.Decision) bool {
 	})
 }
 
-func (g *Group) proposeBootstrap(decision recovery.Decision, generation uint64) {
+func (g *Group) proposeRecovery(decision recovery.Decision, generation uint64) {
 	term := max(decision.Term(g.Random.Uint64N), generation)
 	if slices.ContainsFunc(decision.Participants, func(m *recovery.Member) bool { return m.Machine == g.self && m.Disk == recovery.Behind }) {
 		g.forfeitProof()
@@ -177,21 +177,21 @@ func (g *Group) proposeBootstrap(decision recovery.Decision, generation uint64) 
 		g.member.inSync.grant = granted // for another attempt, since the others can apply nothing more meanwhile
 	}
 	if decision.Alone && !g.Alone() && g.Peers.Version() >= version.Fifth {
-		// The register may take this founding long after it was given up. The promise has any later bootstrap come after it.
+		// The register may take this unclean recovery long after it was given up. The promise has any later recovery come after it.
 		g.promiseTerm(term, g.self, decision.Lives())
 		g.Counters["attempts to go on alone"]++
 	}
-	g.member.bootstrap = bootstrap{
+	g.member.attempt = attempt{
 		term: term, decision: decision, heardAt: g.lastHeardOf(decision),
 		fresh: map[topology.NodeID]uint64{g.self: g.member.id}, preparedAt: g.Clock.Elapsed() - time.Hour,
 	}
 	g.pressForPromises()
 }
 
-// pressForPromises repeats the prepares that have no answer yet, or bootstraps if all have.
+// pressForPromises repeats the prepares that have no answer yet, or recovers if all have.
 func (g *Group) pressForPromises() {
 	m := g.member
-	b := &m.bootstrap
+	b := &m.attempt
 	promised, patience := len(b.fresh) == len(b.decision.Participants), promiseTimeout
 	if promised {
 		patience += registrationTimeout
@@ -209,10 +209,10 @@ func (g *Group) pressForPromises() {
 		if slices.ContainsFunc(b.decision.GivenUp, g.Peers.Alive) {
 			g.endProposal() // its copy need not be given up after all
 		}
-	case promised && b.decision.Founds && g.config.Registry != nil:
+	case promised && b.decision.Unclean && g.config.Registry != nil:
 		g.pressForRegistration()
 	case promised:
-		g.appendBootstrap()
+		g.appendRecovery()
 	case g.Clock.Since(b.preparedAt) > 2*g.config.Heartbeat:
 		b.preparedAt = g.Clock.Elapsed()
 		for _, participant := range b.decision.Participants {
@@ -225,14 +225,14 @@ func (g *Group) pressForPromises() {
 }
 
 func (g *Group) endProposal() {
-	g.member.bootstrap = bootstrap{}
+	g.member.attempt = attempt{}
 	clear(g.member.rejoin.answers)
 }
 
 func (g *Group) onPrepare(from topology.NodeID, p prepare) {
 	if m := g.member; m.id == p.id && m.appends == p.appends && p.term > g.promised() {
 		g.takeNewID()
-		g.member.bootstrap.term = p.term
+		g.member.attempt.term = p.term
 		if p.behind {
 			g.forfeitProof()
 		}
@@ -244,12 +244,12 @@ func (g *Group) onPrepare(from topology.NodeID, p prepare) {
 	}
 	reply := func() {
 		promised := promise{term: p.term, quiet: g.quietBesides(p.lives)}
-		if m := g.member; m.bootstrap.term == p.term && m.appends == 0 {
+		if m := g.member; m.attempt.term == p.term && m.appends == 0 {
 			promised.id = m.id
 		}
 		g.send(from, promiseMessage, promised.encode)
 	}
-	// A bootstrap needs a majority that can write, and their disks are enough to tell any later one of this term.
+	// A recovery needs a majority that can write, and their disks are enough to tell any later one of this term.
 	// A member that has hung since it was counted among those must not promise from memory.
 	if p.hung && !g.kept.mayOutlastReboot() {
 		reply()
@@ -259,7 +259,7 @@ func (g *Group) onPrepare(from topology.NodeID, p prepare) {
 }
 
 func (g *Group) onPromise(from topology.NodeID, p promise) {
-	b := &g.member.bootstrap
+	b := &g.member.attempt
 	takesPart := func(participant *recovery.Member) bool { return participant.Machine == from }
 	if p.term != b.term || !slices.ContainsFunc(b.decision.Participants, takesPart) {
 		return
@@ -272,11 +272,11 @@ func (g *Group) onPromise(from topology.NodeID, p promise) {
 	g.pressForPromises()
 }
 
-// appendBootstrap writes the entry, which is also the proposer's own record of the term.
-func (g *Group) appendBootstrap() {
-	b := g.member.bootstrap
+// appendRecovery writes the entry, which is also the proposer's own record of the term.
+func (g *Group) appendRecovery() {
+	b := g.member.attempt
 	point := raftlog.Point{Term: b.term, Index: g.log.Last().Index + 1}
-	entry := wire.Writer{Bytes: []byte{bootstrapEntry}}
+	entry := wire.Writer{Bytes: []byte{recoveryEntry}}
 	recovery.Voters{Incoming: g.newVoters()}.Encode(&entry)
 	b.decision.Doubt.Encode(&entry)
 	b.decision.History(b.term).Encode(&entry)
@@ -297,9 +297,9 @@ func (g *Group) appendBootstrap() {
 	g.startRaft(point.Term, point.Index)
 }
 
-// newVoters returns the IDs for a bootstrap's entry. A machine that has not promised gets one that no process has.
+// newVoters returns the IDs for a recovery's entry. A machine that has not promised gets one that no process has.
 func (g *Group) newVoters() (ids []uint64) {
-	b := &g.member.bootstrap
+	b := &g.member.attempt
 	if b.decision.Alone {
 		return []uint64{g.member.id}
 	}
@@ -319,11 +319,11 @@ func (g *Group) newVoters() (ids []uint64) {
 	return ids
 }
 
-// votingMachines returns those that get a bootstrap's votes. A proposer that is leaving needs one, and takes
+// votingMachines returns those that get a recovery's votes. A proposer that is leaving needs one, and takes
 // that of the neighbour with the least to lose. Any other leaver that takes part has the vote of a machine that is absent
 // or empty, if that has never had one or the group could not otherwise elect a leader without a copy.
 func (g *Group) votingMachines() (machines []topology.NodeID) {
-	decision := &g.member.bootstrap.decision
+	decision := &g.member.attempt.decision
 	for _, id := range decision.Kept.Incoming {
 		machines = append(machines, machineOf(id))
 	}
@@ -358,18 +358,18 @@ func (g *Group) votingMachines() (machines []topology.NodeID) {
 	return machines
 }
 
-func decodeBootstrap(r *wire.Reader) (recovery.Voters, recovery.Doubt, recovery.History) {
+func decodeRecovery(r *wire.Reader) (recovery.Voters, recovery.Doubt, recovery.History) {
 	return recovery.DecodeVoters(r), recovery.DecodeDoubt(r), recovery.DecodeHistory(r)
 }
 
-// applyBootstrap replaces all voters, whatever they were.
-func (g *Group) applyBootstrap(entry *raftpb.Entry, r *wire.Reader) {
-	voters, doubt, history := decodeBootstrap(r)
+// applyRecovery replaces all voters, whatever they were.
+func (g *Group) applyRecovery(entry *raftpb.Entry, r *wire.Reader) {
+	voters, doubt, history := decodeRecovery(r)
 	m := g.member
 	g.history = history
 	if m.raft == nil {
 		g.voters = confStateAfter(g.voters, entry)
-		g.bootstrapMachine(doubt, history)
+		g.reportRecovery(doubt, history)
 		return
 	}
 	leaveJoint := &raftpb.ConfChangeV2{}
@@ -381,16 +381,16 @@ func (g *Group) applyBootstrap(entry *raftpb.Entry, r *wire.Reader) {
 		Changes:    replaceVoters(g.voters.Voters, voters.Incoming),
 	})
 	g.voters = m.raft.ApplyConfChange(leaveJoint)
-	g.bootstrapMachine(doubt, history)
+	g.reportRecovery(doubt, history)
 	if g.applied == m.rejoin.since {
 		g.answerForeseenFetches()
 		g.announce()
 	}
 }
 
-func (g *Group) bootstrapMachine(doubt recovery.Doubt, history recovery.History) {
-	g.config.Machine.Bootstrap(g.applied.Term, doubt)
-	if !doubt.None() && history.Founding() == g.applied.Term {
-		g.config.Machine.Found(g.applied.Term, doubt, history.Lives)
+func (g *Group) reportRecovery(doubt recovery.Doubt, history recovery.History) {
+	g.config.Machine.Recovered(g.applied.Term, doubt)
+	if !doubt.None() && history.UncleanTerm() == g.applied.Term {
+		g.config.Machine.RecoveredUncleanly(g.applied.Term, doubt, history.Lives)
 	}
 }

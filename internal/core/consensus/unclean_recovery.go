@@ -29,7 +29,7 @@ func (g *Group) forgotten(machine topology.NodeID) bool {
 	return g.config.Registry != nil && slices.Contains(g.config.Registry.Forgotten(), machine)
 }
 
-// registersForOthers is false while a member that is not in the strong log could found this one beside a lone voter,
+// registersForOthers is false while a member that is not in the strong log could recover this one beside a lone voter,
 // for want of knowing that the register may have forgotten that.
 func (g *Group) registersForOthers() bool {
 	return len(g.config.Outsiders) == 0 || !slices.ContainsFunc(g.config.Roster, func(machine topology.NodeID) bool {
@@ -71,13 +71,14 @@ type reservation struct {
 	pause, usedAt time.Duration
 }
 
-// generationFor returns the least term that a bootstrap may have. A founding's starts a generation, which the register must first
-// give out. A promise of it lets the group go on in that generation even if the founding is never entered, and the next must outrank that too.
+// generationFor returns the least term that a recovery may have. An unclean recovery's starts a generation, which the
+// register must first give out. A promise of it lets the group go on in that generation even if the unclean recovery is
+// never entered, and the next must outrank that too.
 func (g *Group) generationFor(decision recovery.Decision) (term uint64, ready bool) {
 	const longestPause = time.Minute
 	r, now := &g.reservation, g.Clock.Elapsed()
 	switch {
-	case !decision.Founds:
+	case !decision.Unclean:
 		return 0, true
 	case g.config.Registry == nil:
 		return decision.Generation(g.Random.Uint64N), true
@@ -105,22 +106,22 @@ func (g *Group) askRegistrar(request registration) {
 	}
 }
 
-// pressForRegistration is a founding's step between the last promise and its entry.
+// pressForRegistration is an unclean recovery's step between the last promise and its entry.
 func (g *Group) pressForRegistration() {
-	b := &g.member.bootstrap
+	b := &g.member.attempt
 	latest, _ := g.latestRegister()
 	switch after := b.decision.Register.Latest(); {
 	case latest.Latest() == b.term:
-		g.appendBootstrap()
+		g.appendRecovery()
 	case latest.Latest() > after:
-		g.endProposal() // it was decided without knowing of that founding
+		g.endProposal() // it was decided without knowing of that unclean recovery
 	case g.Clock.Elapsed() >= b.registerAt:
 		b.registerAt = g.Clock.Elapsed() + 2*g.config.Heartbeat
 		history := b.decision.History(b.term)
 		hosts := history.Hosts.Only(func(machine topology.NodeID) bool {
 			return machine == g.self || (!b.decision.Alone && slices.Contains(g.config.Roster, machine))
 		})
-		next := recovery.Register{Foundings: history.Foundings, Founders: b.decision.Founders(), Hosts: hosts, Reserved: b.term}
+		next := recovery.Register{UncleanTerms: history.UncleanTerms, Promisers: b.decision.Promisers(), Hosts: hosts, Reserved: b.term}
 		g.askRegistrar(registration{after, next})
 	}
 }
@@ -136,7 +137,7 @@ func (g *Group) onRegistration(_ topology.NodeID, request registration) {
 // The wait is short, since a region whose processes restart in a cut must still serve.
 func (g *Group) awaitsRegister(poll recovery.Poll) bool {
 	const toHear, toCatchUp = 300 * time.Millisecond, 3 * time.Second
-	stayedUp := func(m *recovery.Member) bool { return m.Present && !m.Lapsed }
+	stayedUp := func(m *recovery.Member) bool { return m.Present && !m.Interrupted }
 	if !poll.RegisterClosed || slices.ContainsFunc(poll.Members, stayedUp) {
 		return false
 	}
@@ -145,29 +146,29 @@ func (g *Group) awaitsRegister(poll recovery.Poll) bool {
 	return up < toHear || up < toCatchUp && slices.ContainsFunc(g.Peers.Neighbours(), abroad)
 }
 
-// yieldToFounding stops a member that the group was founded again without. It may be one of
+// yieldToUncleanRecovery stops a member that the group was recovered uncleanly without. It may be one of
 // several that an operator took for dead, and whatever they committed among themselves would be lost.
-func (g *Group) yieldToFounding() {
+func (g *Group) yieldToUncleanRecovery() {
 	if known, _ := g.register(); g.member.raft != nil && g.member.term < known.Latest() {
 		g.logger.Warn("the group has been founded again without this member; taking a new ID")
 		g.takeNewID()
 	}
 }
 
-// registerHosts keeps the register up with moves and replacements, so that a founding knows whose place it takes.
+// registerHosts keeps the register up with moves and replacements, so that an unclean recovery knows whose place it takes.
 func (g *Group) registerHosts() {
 	if !g.Leads() {
 		return
 	}
 	known, open := g.register()
-	if founding := g.history.Founding(); open && g.Alone() && known.Latest() < founding {
+	if uncleanTerm := g.history.UncleanTerm(); open && g.Alone() && known.Latest() < uncleanTerm {
 		// The strong log has lost it, and nothing else tells the other two that they are behind.
 		g.config.Registry.Enter(known.Latest(), recovery.Register{
-			Foundings: g.history.Foundings, Founders: []uint64{g.Life()}, Reserved: max(known.Reserved, founding),
+			UncleanTerms: g.history.UncleanTerms, Promisers: []uint64{g.Life()}, Reserved: max(known.Reserved, uncleanTerm),
 			Hosts: g.history.Hosts.Only(votersOf(g.voters).Names),
 		})
 	}
-	if !open || known.Latest() != g.history.Founding() {
+	if !open || known.Latest() != g.history.UncleanTerm() {
 		return
 	}
 	hosts := g.history.Hosts.Only(votersOf(g.voters).Names)
@@ -176,8 +177,8 @@ func (g *Group) registerHosts() {
 	}
 }
 
-// GivenUp returns the machines that were struck for a founding, and that the applied log has not swapped back in.
+// GivenUp returns the machines that were struck for an unclean recovery, and that the applied log has not swapped back in.
 func (g *Group) GivenUp() []topology.NodeID { return g.history.Struck }
 
-// Foundings returns those that the applied log comes after.
-func (g *Group) Foundings() []uint64 { return g.history.Foundings }
+// UncleanTerms returns those that the applied log comes after.
+func (g *Group) UncleanTerms() []uint64 { return g.history.UncleanTerms }

@@ -15,9 +15,9 @@ import (
 )
 
 // The scripts here bring back a log that its group has gone on without. Whatever the clocks said
-// while it was written, and however often it was bootstrapped, it must not pass for the best log.
+// while it was written, and however often it was recovered, it must not pass for the best log.
 
-// runAhead gives a region's running machines fast clocks, and has them bootstrap several times.
+// runAhead gives a region's running machines fast clocks, and has them recover several times.
 func (s scene) runAhead(machines ...*world.Machine) (mend func()) {
 	for _, machine := range machines {
 		machine.Mislead(time.Hour)
@@ -257,10 +257,10 @@ func TestAMachineThatIsStruckTwiceSetsBothCopiesAside(t *testing.T) {
 }
 
 // The first machine is only stopped, and keeps its memento. Its successor gets its vote by a swap, or by
-// a bootstrap whose entry the third machine promises and never receives.
+// a recovery whose entry the third machine promises and never receives.
 func TestAMachineThatWasReplacedProvesNothing(t *testing.T) {
 	t.Parallel()
-	for name, byBootstrap := range map[string]bool{"by a swap": false, "by a bootstrap": true} {
+	for name, byRecovery := range map[string]bool{"by a swap": false, "by a bootstrap": true} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, fullSize, func(s scene) {
 				s.Sleep(4 * time.Second)
@@ -270,7 +270,7 @@ func TestAMachineThatWasReplacedProvesNothing(t *testing.T) {
 				s.Sleep(time.Second)
 				replaced.Kill()
 				putBack := replaced.Shelve()
-				if byBootstrap {
+				if byRecovery {
 					restart(keeper, witness)
 					replaced.Start()
 					for end := s.Now() + 5*time.Second; s.counter(us, "foundings") == 0 && s.Now() < end; {
@@ -315,7 +315,7 @@ func TestARebootedMachineStillShowsThatAnotherWasReplaced(t *testing.T) {
 		heal, shopper := s.isolate(s.in(us)...), s.visitAt(keeper)
 		shopper.gets(causal, "SET k acknowledged", "OK")
 
-		s.givesUpAnyDisk = true // the absent machine has missed a founding, and so looks as if its disk had gone back too
+		s.givesUpAnyDisk = true // the absent machine has missed an unclean recovery, and so looks as if its disk had gone back too
 		keeper.Crash()
 		replaced.Crash()
 		putBack()
@@ -486,8 +486,8 @@ func (s scene) replaceRegion() {
 	s.After(time.Millisecond, func() { s.strikePredecessors(s.in(us)...) })
 }
 
-// The register names the old machines as founders, but the entry that says what they may lack is lost with its proposer.
-func TestAFoundingThatFailsGivesNoProofBack(t *testing.T) {
+// The register names the old machines as promisers, but the entry that says what they may lack is lost with its proposer.
+func TestAnUncleanRecoveryThatFailsGivesNoProofBack(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		s.replaceRegion()
@@ -517,7 +517,7 @@ func TestAFoundingThatFailsGivesNoProofBack(t *testing.T) {
 }
 
 // The witness knows of the successor only by a promise. A second promise, which names the old machine, takes that one's place.
-func TestABootstrapThatFailsGivesNoProofBack(t *testing.T) {
+func TestARecoveryThatFailsGivesNoProofBack(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)
@@ -587,29 +587,29 @@ func TestAPrepareThatOnlyTheWitnessGetsGivesNoProofBack(t *testing.T) {
 
 // No machine is replaced. But the witness promises two lives of one that has rebooted, and stops each time before it runs Raft.
 // Its third promise, to a proposer that stops too, makes that mark count against a proof that has since been earned.
-func TestAMachineThatOnlyRebootedKeepsItsProofThroughAFailedBootstrap(t *testing.T) {
+func TestAMachineThatOnlyRebootedKeepsItsProofThroughAFailedRecovery(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)
 		keeper, witness, rebooted := roster[0], roster[1], roster[2]
 		heal := s.isolate(roster...)
 		s.Sleep(time.Second)
-		stopAtBootstrap := func(machine *world.Machine) {
+		stopAtRecovery := func(machine *world.Machine) {
 			s.awaitCount(us, "foundings", 0)
 			machine.Kill()
 			s.Sleep(2 * time.Second)
 		}
 		restart(roster...)
-		stopAtBootstrap(witness)
+		stopAtRecovery(witness)
 		rebooted.Crash()
 		restart(roster...)
-		stopAtBootstrap(witness)
+		stopAtRecovery(witness)
 		shopper := s.visitAt(rebooted)
 		shopper.gets(causal, "SET k acknowledged", "OK")
 
 		keeper.Kill()
 		witness.Start()
-		stopAtBootstrap(rebooted)
+		stopAtRecovery(rebooted)
 		rebooted.Start()
 		s.Sleep(5 * time.Second)
 		shopper.gets(causal, "GET k", "acknowledged")
@@ -618,7 +618,7 @@ func TestAMachineThatOnlyRebootedKeepsItsProofThroughAFailedBootstrap(t *testing
 	})
 }
 
-// abandonAGeneration has us promise a founding whose generation the register gave out, but that is never entered there.
+// abandonAGeneration has us promise an unclean recovery whose generation the register gave out, but that is never entered there.
 // The region then goes on from its term on an operator's word.
 func (s scene) abandonAGeneration() {
 	roster := s.roster(0, us)
@@ -640,8 +640,8 @@ func (s scene) abandonAGeneration() {
 	s.expect(register(s.in(eu)[0]).Latest() == before.Latest(), "the founding was entered after all")
 }
 
-// skipAGeneration has us set out on a founding while it cannot reach the register, and then go on by an operator's word.
-// If anyone promised that founding, the region's terms would be of a generation that the register knows nothing of.
+// skipAGeneration has us set out on an unclean recovery while it cannot reach the register, and then go on by an operator's word.
+// If anyone promised that unclean recovery, the region's terms would be of a generation that the register knows nothing of.
 func (s scene) skipAGeneration() {
 	roster := s.roster(0, us)
 	s.cutPower(roster...)
@@ -674,7 +674,7 @@ func TestOldMachinesWithHighTermsProveNothing(t *testing.T) {
 	})
 }
 
-// The founding that follows must outrank the snapshot, though the register has no founding of its generation.
+// The unclean recovery that follows must outrank the snapshot, though the register has no unclean recovery of its generation.
 func TestASnapshotThatSkippedAGenerationLoses(t *testing.T) {
 	t.Parallel()
 	t.Run("that the register never gave out", func(t *testing.T) { stageSkippedGenerations(t, scene.skipAGeneration) })
@@ -702,7 +702,7 @@ func stageSkippedGenerations(t *testing.T, skip func(scene)) {
 
 // The struck machine comes back on a slow link as the others restart, and its copy takes a while.
 // A proposer sends such a participant its log unasked.
-func TestAStruckCopyIsSetAsideBeforeABootstrapReplacesIt(t *testing.T) {
+func TestAStruckCopyIsSetAsideBeforeARecoveryReplacesIt(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)
@@ -766,8 +766,8 @@ func TestAWitnessWhoseDiskHadHungRemembersTheSuccessor(t *testing.T) {
 	})
 }
 
-// bootstrapAlone calls start, lets a machine append a bootstrap's entry that reaches nobody, and kills it.
-func (s scene) bootstrapAlone(proposer *world.Machine, start func()) {
+// recoverAlone calls start, lets a machine append a recovery's entry that reaches nobody, and kills it.
+func (s scene) recoverAlone(proposer *world.Machine, start func()) {
 	before := s.counter(us, "foundings")
 	start()
 	s.awaitCount(us, "foundings", before)
@@ -778,8 +778,9 @@ func (s scene) bootstrapAlone(proposer *world.Machine, start func()) {
 	heal()
 }
 
-// The proposer's log has a founding and then another bootstrap, so its last term is past the founding's. But it never had a leader.
-func TestAFoundingThatNeverHadALeaderSupersedesNothing(t *testing.T) {
+// The proposer's log has an unclean recovery and then another recovery, so its last term is past the unclean
+// recovery's. But it never had a leader.
+func TestAnUncleanRecoveryThatNeverHadALeaderSupersedesNothing(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)
@@ -790,10 +791,10 @@ func TestAFoundingThatNeverHadALeaderSupersedesNothing(t *testing.T) {
 		proposer.Start()
 		second.Start()
 		s.Sleep(2 * time.Second)
-		s.bootstrapAlone(proposer, func() { s.strike(third) })
+		s.recoverAlone(proposer, func() { s.strike(third) })
 		heal := s.isolate(roster...)
 		restart(second)
-		s.bootstrapAlone(proposer, proposer.Start)
+		s.recoverAlone(proposer, proposer.Start)
 
 		third.Start()
 		s.servesSoon(second, "SET k old")
@@ -827,7 +828,8 @@ func TestAStruckMachineWithHighTermsRejoins(t *testing.T) {
 	})
 }
 
-// The newcomer gets its vote by a bootstrap whose only other witness has a hung disk, and then loses its power and with it the promise.
+// The newcomer gets its vote by a recovery whose only other witness has a hung disk, and then loses its power and with
+// it the promise.
 func TestAPromiseThatAHungDiskForgotHidesNoNewcomersVote(t *testing.T) {
 	stageWith(t, 3, func(shape *Shape) { fullSize(shape); shape.NodesPerRegion = 4 }, func(s scene) {
 		s.Sleep(4 * time.Second)

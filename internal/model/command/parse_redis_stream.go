@@ -12,10 +12,10 @@ var (
 	lastEntryID = EntryID{math.MaxUint64, math.MaxUint64}
 )
 
-func parseThreadAdd(c *Command, words [][]byte) *Error {
+func parseRedisStreamAdd(c *Command, words [][]byte) *Error {
 	if trim := trimOptions(words); len(trim) > 0 {
-		c.Operation = ThreadAddAndTrim
-		if err := parseThreadTrim(c, trim); err != nil {
+		c.Operation = RedisStreamAddAndTrim
+		if err := parseRedisStreamTrim(c, trim); err != nil {
 			return err
 		}
 		words = words[len(trim):]
@@ -59,7 +59,7 @@ func (id EntryID) AppendBytes(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, id.Milliseconds), id.Sequence)
 }
 
-func parseThreadFollow(c *Command, words [][]byte) *Error {
+func parseRedisStreamFollow(c *Command, words [][]byte) *Error {
 	if _, ok := ParseFollowCursor(words[0], c.Key); !ok {
 		return ErrFollowCursor
 	}
@@ -92,7 +92,7 @@ func parseAtLeast(least int64, option string, word []byte) (int64, *Error) {
 	return number, err
 }
 
-func parseThreadDelete(c *Command, words [][]byte) *Error {
+func parseRedisStreamDelete(c *Command, words [][]byte) *Error {
 	c.Arguments = make([][]byte, len(words))
 	for index, word := range words {
 		id, err := parseEntryID(word, 0)
@@ -104,8 +104,8 @@ func parseThreadDelete(c *Command, words [][]byte) *Error {
 	return nil
 }
 
-// parseThreadTrim reads "MAXLEN|MINID [=|~] threshold [LIMIT count]". With ~ Redis may keep more, but need not.
-func parseThreadTrim(c *Command, words [][]byte) *Error {
+// parseRedisStreamTrim reads "MAXLEN|MINID [=|~] threshold [LIMIT count]". With ~ Redis may keep more, but need not.
+func parseRedisStreamTrim(c *Command, words [][]byte) *Error {
 	strategy, words := words[0], words[1:]
 	roughly := string(words[0]) == "~"
 	if len(words) > 1 && (roughly || string(words[0]) == "=") {
@@ -136,11 +136,11 @@ func parseThreadTrim(c *Command, words [][]byte) *Error {
 	return err
 }
 
-func parseThreadRange(c *Command, words [][]byte) *Error {
+func parseRedisStreamRange(c *Command, words [][]byte) *Error {
 	return c.takeRange(words[0], words[1], words[2:])
 }
 
-func parseThreadRevRange(c *Command, words [][]byte) *Error {
+func parseRedisStreamRevRange(c *Command, words [][]byte) *Error {
 	return c.takeRange(words[1], words[0], words[2:])
 }
 

@@ -36,8 +36,8 @@ func TestAStalePrepareGetsNoPromise(t *testing.T) {
 	})
 }
 
-// The first bootstrap's entry is on its proposer alone, and has a term from fast clocks. Only the promises tell the second of it.
-func TestALaterBootstrapOutranksOneThatWasNeverHeardOf(t *testing.T) {
+// The first recovery's entry is on its proposer alone, and has a term from fast clocks. Only the promises tell the second of it.
+func TestALaterRecoveryOutranksOneThatWasNeverHeardOf(t *testing.T) {
 	stageWith(t, 8, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)

@@ -15,20 +15,20 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// This file has the operations on threads, which have an element for each entry. XFOLLOW is in follow.go.
+// This file has the operations on Redis streams, which have an element for each entry. XFOLLOW is in follow.go.
 
-var threadReads = meanings[read]{
-	command.ThreadRange:    {answer: readOldestFirst, estimate: rangeCost, unseen: walkingCost},
-	command.ThreadRevRange: {answer: readNewestFirst, estimate: rangeCost, unseen: walkingCost},
-	command.ThreadLength:   {answer: readThreadLength},
-	command.ThreadFollow:   {estimate: followCost, unseen: walkingCost}, // Follow answers it
+var redisStreamReads = meanings[read]{
+	command.RedisStreamRange:    {answer: readOldestFirst, estimate: rangeCost, unseen: walkingCost},
+	command.RedisStreamRevRange: {answer: readNewestFirst, estimate: rangeCost, unseen: walkingCost},
+	command.RedisStreamLength:   {answer: readRedisStreamLength},
+	command.RedisStreamFollow:   {estimate: followCost, unseen: walkingCost}, // Follow answers it
 }
 
-var threadWrites = meanings[write]{
-	command.ThreadAdd:        {apply: (*Writer).addEntry},
-	command.ThreadAddAndTrim: {apply: (*Writer).addAndTrim, held: makingRoomCost, removes: true},
-	command.ThreadDelete:     {apply: (*Writer).deleteEntries, cells: namedEntries, held: deletingCost, removes: true},
-	command.ThreadTrim:       {apply: (*Writer).trimThread, held: trimmingCost, removes: true},
+var redisStreamWrites = meanings[write]{
+	command.RedisStreamAdd:        {apply: (*Writer).addEntry},
+	command.RedisStreamAddAndTrim: {apply: (*Writer).addAndTrim, held: makingRoomCost, removes: true},
+	command.RedisStreamDelete:     {apply: (*Writer).deleteEntries, cells: namedEntries, held: deletingCost, removes: true},
+	command.RedisStreamTrim:       {apply: (*Writer).trimRedisStream, held: trimmingCost, removes: true},
 }
 
 // entryName sorts as entry ids do.
@@ -59,15 +59,15 @@ func EntryWords(value []byte) (words [][]byte) {
 }
 
 func readOldestFirst(buffer []byte, record *table.Record, c *command.Command) []byte {
-	return readThread(buffer, record, c, disk.Ascending)
+	return readRedisStream(buffer, record, c, disk.Ascending)
 }
 
 func readNewestFirst(buffer []byte, record *table.Record, c *command.Command) []byte {
-	return readThread(buffer, record, c, disk.Descending)
+	return readRedisStream(buffer, record, c, disk.Descending)
 }
 
-func readThread(buffer []byte, record *table.Record, c *command.Command, order disk.Order) []byte {
-	expected := record.Live(keytype.Thread)
+func readRedisStream(buffer []byte, record *table.Record, c *command.Command, order disk.Order) []byte {
+	expected := record.Live(keytype.RedisStream)
 	if c.Number >= 0 {
 		expected = int(min(int64(expected), c.Number))
 	}
@@ -76,7 +76,7 @@ func readThread(buffer []byte, record *table.Record, c *command.Command, order d
 		return reply
 	}
 	const mostReserved = 16 << 10 // since the range may have far fewer
-	reply = slices.Grow(reply, min(mostReserved, expected*(record.LiveBytes()/record.Live(keytype.Thread)+4*bulkFraming)))
+	reply = slices.Grow(reply, min(mostReserved, expected*(record.LiveBytes()/record.Live(keytype.RedisStream)+4*bulkFraming)))
 	entriesAt, count := len(reply), 0
 	record.ScanEntries(entryName(c.First), entryName(c.Last)+"\x00", order, func(entry cell.Part) bool {
 		reply = appendEntry(reply, &entry)
@@ -116,8 +116,8 @@ func appendEntry(reply []byte, entry *cell.Part) []byte {
 	return reply
 }
 
-func readThreadLength(_ []byte, record *table.Record, _ *command.Command) []byte {
-	return integerReply(record.Live(keytype.Thread))
+func readRedisStreamLength(_ []byte, record *table.Record, _ *command.Command) []byte {
+	return integerReply(record.Live(keytype.RedisStream))
 }
 
 // addEntry derives the id from the write's timestamp and origin, which makes
@@ -130,7 +130,7 @@ func (w *Writer) addEntry(c *command.Command) []byte {
 		body.Blob(argument)
 	}
 	w.put(name, cell.Cell{}.Set(w.by, body.Bytes))
-	return w.admit(keytype.Thread, appendEntryID(make([]byte, 0, 32), name))
+	return w.admit(keytype.RedisStream, appendEntryID(make([]byte, 0, 32), name))
 }
 
 // deleteEntries leaves no tombstone for an entry that has not arrived, unlike HDEL. That entry would be lost to its
@@ -152,11 +152,11 @@ func (w *Writer) deleteEntries(c *command.Command) []byte {
 			}
 		}
 	}
-	w.discardHidden(keytype.Thread)
+	w.discardHidden(keytype.RedisStream)
 	return integerReply(removed)
 }
 
-func (w *Writer) trimThread(c *command.Command) []byte {
+func (w *Writer) trimRedisStream(c *command.Command) []byte {
 	if most := mostTrimmed(w.record, c); most > 0 {
 		w.record.ScanEntries(table.Entries, entryName(c.First), disk.Ascending, func(entry cell.Part) bool {
 			w.retract(entry)
@@ -165,13 +165,13 @@ func (w *Writer) trimThread(c *command.Command) []byte {
 	}
 	removed := len(w.parts)
 	w.trimHidden(c)
-	w.discardHidden(keytype.Thread)
+	w.discardHidden(keytype.RedisStream)
 	return integerReply(removed)
 }
 
 // trimHidden takes the hidden entries that the command would have taken if they were shown.
 func (w *Writer) trimHidden(c *command.Command) {
-	held := w.record.Live(keytype.Thread) + w.record.HiddenElements()
+	held := w.record.Live(keytype.RedisStream) + w.record.HiddenElements()
 	left := min(int64(held)-max(c.Number, 0), c.Upper) - int64(len(w.parts))
 	if left <= 0 {
 		return
@@ -186,7 +186,7 @@ func (w *Writer) trimHidden(c *command.Command) {
 // addAndTrim trims first, so that a stream which is as long as it may be has room for the entry.
 // If the entry is refused, the trim is taken back with it.
 func (w *Writer) addAndTrim(c *command.Command) []byte {
-	w.trimThread(makingRoom(c))
+	w.trimRedisStream(makingRoom(c))
 	trimmed := len(w.parts)
 	reply := w.addEntry(c)
 	if isError(reply) {
@@ -201,11 +201,11 @@ func (w *Writer) addAndTrim(c *command.Command) []byte {
 
 // makingRoom returns the XTRIM that leaves room for one more entry.
 func makingRoom(c *command.Command) *command.Command {
-	return &command.Command{Operation: command.ThreadTrim, Number: max(c.Number-1, 0), First: c.First, Upper: c.Upper}
+	return &command.Command{Operation: command.RedisStreamTrim, Number: max(c.Number-1, 0), First: c.First, Upper: c.Upper}
 }
 
 func mostTrimmed(record *table.Record, c *command.Command) int {
-	excess := int64(record.Live(keytype.Thread)) - max(c.Number, 0)
+	excess := int64(record.Live(keytype.RedisStream)) - max(c.Number, 0)
 	return int(max(min(excess, c.Upper), 0))
 }
 
@@ -220,7 +220,7 @@ func trimmingCost(record *table.Record, c *command.Command) time.Duration {
 	if most == 0 {
 		return hiddenCost(record)
 	}
-	length := record.Live(keytype.Thread)
+	length := record.Live(keytype.RedisStream)
 	share, foundFirst := record.ShareBefore(entryName(c.First))
 	removed := min(most, 1+int(share*float64(length)))
 	scanned, _ := elementCosts(record)
@@ -238,7 +238,7 @@ func makingRoomCost(record *table.Record, c *command.Command) time.Duration {
 
 func rangeCost(record *table.Record, c *command.Command) time.Duration {
 	whole := ScanCost(record)
-	length := record.Live(keytype.Thread)
+	length := record.Live(keytype.RedisStream)
 	if whole < Negligible || c.Number < 0 || c.Number >= int64(length) {
 		return whole
 	}
@@ -256,5 +256,5 @@ func walkingCost(record *table.Record, _ *command.Command, _ []byte) time.Durati
 // entriesCost is that of finding some entries, which may lie beyond all of the key's tombstones.
 func entriesCost(record *table.Record, entries int) time.Duration {
 	scanned, _ := elementCosts(record)
-	return times(entries+record.Elements()-record.Live(keytype.Thread), scanned)
+	return times(entries+record.Elements()-record.Live(keytype.RedisStream), scanned)
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// This file lets a reader of a thread skip what it does not want: a follower the entries that it has had, and anybody
+// This file lets a reader of a Redis stream skip what it does not want: a follower the entries that it has had, and anybody
 // the tombstones that trimming has left.
 
-// Origins is how many logs can add to a thread.
+// Origins is how many logs can add to a Redis stream.
 const Origins = uint64(cell.Strong) + 1
 
 // An entry's position is its id as one number: its write's timestamp times Origins, plus its origin.
@@ -36,7 +36,7 @@ func NameAt(position uint64) string {
 	return string(binary.BigEndian.AppendUint64(name, position%positionsPerMillisecond))
 }
 
-// Trail says where one origin's entries are in a thread.
+// Trail says where one origin's entries are in a Redis stream.
 type Trail struct {
 	// Latest is the position of its last entry, which may have been removed since. It is zero if there was none.
 	Latest uint64
@@ -105,7 +105,7 @@ func (t *Trails) decode(r *wire.Reader) {
 	}
 }
 
-// Restored says where a thread's restored entries are. They keep their old ids, so they can come behind any other
+// Restored says where a Redis stream's restored entries are. They keep their old ids, so they can come behind any other
 // entry. But each has the stamp and origin of the write that restored it, which is later than all of them.
 type Restored struct {
 	// Last is the greatest of their positions, and Written the greatest of their writes'. Both are zero if there are none.
@@ -124,16 +124,16 @@ func (s Restored) encode(w *wire.Writer) {
 type trailsState uint8
 
 const (
-	// trailsUnknown is for a thread that began before version.Third, or is not in a region's table.
+	// trailsUnknown is for a Redis stream that began before version.Third, or is not in a region's table.
 	trailsUnknown trailsState = iota
 	// trailsCached were found by a reader. Replicas do that at different times, so these stay out of the row.
 	trailsCached
-	// trailsStored have been kept since the thread's first entry, and end its row.
+	// trailsStored have been kept since the Redis stream's first entry, and end its row.
 	trailsStored
 )
 
-// threadIndex is a head's knowledge of its entries.
-type threadIndex struct {
+// redisStreamIndex is a head's knowledge of its entries.
+type redisStreamIndex struct {
 	state  trailsState
 	trails Trails
 	// restored is kept from version.Fourth on, beside stored trails.
@@ -142,7 +142,7 @@ type threadIndex struct {
 	liveFrom uint64
 }
 
-func (x *threadIndex) encode(w *wire.Writer) {
+func (x *redisStreamIndex) encode(w *wire.Writer) {
 	if x.state == trailsStored {
 		x.trails.encode(w)
 	}
@@ -151,7 +151,7 @@ func (x *threadIndex) encode(w *wire.Writer) {
 	}
 }
 
-func (x *threadIndex) decode(r *wire.Reader) {
+func (x *redisStreamIndex) decode(r *wire.Reader) {
 	if r.More() {
 		x.state = trailsStored
 		x.trails.decode(r)
@@ -161,7 +161,7 @@ func (x *threadIndex) decode(r *wire.Reader) {
 	}
 }
 
-func (x *threadIndex) pack(w *wire.Writer) {
+func (x *redisStreamIndex) pack(w *wire.Writer) {
 	w.Byte(byte(x.state))
 	w.Uint(x.liveFrom)
 	if x.state != trailsUnknown {
@@ -170,7 +170,7 @@ func (x *threadIndex) pack(w *wire.Writer) {
 	}
 }
 
-func (x *threadIndex) unpack(r *wire.Reader) {
+func (x *redisStreamIndex) unpack(r *wire.Reader) {
 	x.state = trailsState(r.Byte())
 	x.liveFrom = r.Uint()
 	if x.state != trailsUnknown {
@@ -179,17 +179,17 @@ func (x *threadIndex) unpack(r *wire.Reader) {
 	}
 }
 
-// IndexThreads has the table store the trails of the threads that begin while its log's version allows that.
-func (t *Table) IndexThreads(logVersion *version.Number) { t.logVersion = logVersion }
+// IndexRedisStreams has the table store the trails of the Redis streams that begin while its log's version allows that.
+func (t *Table) IndexRedisStreams(logVersion *version.Number) { t.logVersion = logVersion }
 
 func (h *head) hasHadEntries() bool { return h.elementCount > 0 && h.latestEntry > 0 }
 
 // indexEntry notes a new entry, before it is counted. One that comes as a tombstone is on the trail too: a follower
 // who has had later entries here must not get it from a region that has yet to hear of its removal.
 func (r *Record) indexEntry(name string, entry cell.Cell) {
-	x, position := &r.thread, PositionOf(name)
+	x, position := &r.redisStream, PositionOf(name)
 	if !r.hasHadEntries() && r.table.logVersion != nil && *r.table.logVersion >= version.Third {
-		*x = threadIndex{state: trailsStored, liveFrom: position}
+		*x = redisStreamIndex{state: trailsStored, liveFrom: position}
 	}
 	if entry.Live() {
 		x.liveFrom = min(x.liveFrom, position)
@@ -203,40 +203,40 @@ func (r *Record) indexEntry(name string, entry cell.Cell) {
 	}
 }
 
-// beyondTrail reports whether an entry is later than all that the thread has had from its origin, tombstones included.
+// beyondTrail reports whether an entry is later than all that the Redis stream has had from its origin, tombstones included.
 // Those of a backlog are, though they fall among the other origins'. Entries of rank zero may be on no trail.
 func (h *head) beyondTrail(name string) bool {
-	if h.thread.state != trailsStored || entryRank(name) == 0 {
+	if h.redisStream.state != trailsStored || entryRank(name) == 0 {
 		return false
 	}
 	position := PositionOf(name)
-	return position > h.thread.trails[position%Origins].Latest
+	return position > h.redisStream.trails[position%Origins].Latest
 }
 
-// Restored returns where the thread's restored entries are.
-func (r *Record) Restored() Restored { return r.thread.restored }
+// Restored returns where the Redis stream's restored entries are.
+func (r *Record) Restored() Restored { return r.redisStream.restored }
 
-// KnowsTrails reports whether Trails would return without a scan of the whole thread.
-func (r *Record) KnowsTrails() bool { return r.thread.state != trailsUnknown || !r.hasEntries() }
+// KnowsTrails reports whether Trails would return without a scan of the whole Redis stream.
+func (r *Record) KnowsTrails() bool { return r.redisStream.state != trailsUnknown || !r.hasEntries() }
 
 // Trails returns where each origin's entries are.
 func (r *Record) Trails() *Trails {
 	if r.KnowsTrails() {
-		return &r.thread.trails
+		return &r.redisStream.trails
 	}
 	var found Trails
-	start, end := Names(keytype.Thread)
+	start, end := Names(keytype.RedisStream)
 	r.scan(start, end, disk.Ascending, func(entry cell.Part) bool {
 		r.scanned++
 		found.add(PositionOf(entry.Name))
 		return true
 	})
 	if !r.missed {
-		r.thread.state = trailsCached
-		r.thread.trails = found
+		r.redisStream.state = trailsCached
+		r.redisStream.trails = found
 		r.keepIndex()
 	}
-	return &r.thread.trails
+	return &r.redisStream.trails
 }
 
 // keepIndex caches what a scan has found out, unless the record is a copy from TryRead.
@@ -246,12 +246,12 @@ func (r *Record) keepIndex() {
 	}
 }
 
-// ScanEntries is Scan for a thread's live entries. Only those that it visits count as Effort.
+// ScanEntries is Scan for a Redis stream's live entries. Only those that it visits count as Effort.
 func (r *Record) ScanEntries(start, end string, order disk.Order, visit func(cell.Part) bool) {
 	if !r.hasEntries() {
 		return
 	}
-	floor := NameAt(r.thread.liveFrom)
+	floor := NameAt(r.redisStream.liveFrom)
 	var lowest uint64
 	finished, tombstones := true, 0
 	r.scan(max(start, floor), max(end, floor), order, func(entry cell.Part) bool {
@@ -271,8 +271,8 @@ func (r *Record) ScanEntries(start, end string, order disk.Order, visit func(cel
 		lowest = PositionOf(end) // the live entries are all beyond what it has looked at
 	}
 	noneLower := start <= floor && (order == disk.Ascending || finished)
-	if noneLower && !r.missed && (tombstones > 0 || r.thread.liveFrom == 0) && lowest > r.thread.liveFrom {
-		r.thread.liveFrom = lowest
+	if noneLower && !r.missed && (tombstones > 0 || r.redisStream.liveFrom == 0) && lowest > r.redisStream.liveFrom {
+		r.redisStream.liveFrom = lowest
 		r.keepIndex()
 	}
 }
@@ -283,7 +283,7 @@ func (r *Record) Scanned() int { return r.scanned }
 
 // CachedFrom counts the cached elements from a position on, and reports whether the disk has no others.
 func (r *Record) CachedFrom(position uint64) (count int, all bool) {
-	start := NameAt(max(position, r.thread.liveFrom))
+	start := NameAt(max(position, r.redisStream.liveFrom))
 	index, _ := r.search(start)
 	return len(r.elements) - index + len(r.newcomers), start >= r.knownFrom
 }
@@ -291,7 +291,7 @@ func (r *Record) CachedFrom(position uint64) (count int, all bool) {
 // ShareBefore guesses what part of the live entries come before a name, as if they were evenly spread in time.
 // It is not sure of anything until a scan has found the first of them.
 func (r *Record) ShareBefore(name string) (share float64, foundFirst bool) {
-	first, end := r.thread.liveFrom, (r.latestEntry+1)*positionsPerMillisecond
+	first, end := r.redisStream.liveFrom, (r.latestEntry+1)*positionsPerMillisecond
 	if first == 0 || end <= first {
 		return 1, false
 	}

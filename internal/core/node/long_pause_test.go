@@ -29,12 +29,12 @@ func TestAProcessThatWasAwayLeavesNoProofOfItsDisk(t *testing.T) {
 	// A start that is slow is no pause, or the node would never get past it.
 	const started = time.Hour
 	n.SetTime(node.Time{Monotonic: started})
-	if n.SetTime(node.Time{Monotonic: started + peers.LongestDelay}); n.Lapse() != nil {
-		t.Fatal(n.Lapse())
+	if n.SetTime(node.Time{Monotonic: started + peers.LongestDelay}); n.LongPause() != nil {
+		t.Fatal(n.LongPause())
 	}
 	copy(saved, "what it has acknowledged")
 	n.SetTime(node.Time{Monotonic: started + 2*peers.LongestDelay + time.Second})
-	if n.Lapse() == nil || !bytes.Equal(saved, make([]byte, len(saved))) {
-		t.Errorf("after a long pause the lapse is %v, and the memento %q", n.Lapse(), saved)
+	if n.LongPause() == nil || !bytes.Equal(saved, make([]byte, len(saved))) {
+		t.Errorf("after a long pause the reason to stop is %v, and the memento %q", n.LongPause(), saved)
 	}
 }

@@ -20,12 +20,12 @@ const LongestDelay = 2 * time.Minute
 // unsent and in a frame, first to be forwarded and then to be proposed, and last at the leader.
 const LongestStep, MostSteps = 15 * time.Second, 7
 
-// Lapse says why this process must do nothing more, or is nil. Its peers have then shown that it stood still
+// LongPause says why this process must do nothing more, or is nil. Its peers have then shown that it stood still
 // while its clock did too, or that it has gone back, as when a snapshot of a machine's memory is resumed.
-func (p *knowledge) Lapse() error { return p.lapse }
+func (p *knowledge) LongPause() error { return p.longPause }
 
-// lapseShownBy compares a peer's account of this process with its own.
-func (p *knowledge) lapseShownBy(h *header) error {
+// longPauseShownBy compares a peer's account of this process with its own.
+func (p *knowledge) longPauseShownBy(h *header) error {
 	switch missed := h.echo - p.clock.Elapsed(); {
 	case h.toBoot != p.boot:
 		return nil
@@ -61,7 +61,7 @@ func (p *knowledge) overdue(echo time.Duration) bool { return p.clock.Since(echo
 
 // hearsay is one node's reckoning of the clock of another that has fallen silent. A process that has never heard the
 // silent one takes it for its own, so that a suspension has witnesses for as long as any process is left that knows of it.
-// It is never more than that clock should read, so it can make no node lapse whose clock has kept time.
+// It is never more than that clock should read, so it can stop no node whose clock has kept time.
 type hearsay struct {
 	of    topology.NodeID
 	boot  uint64 // zero if there is nothing to tell

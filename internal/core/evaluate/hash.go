@@ -11,19 +11,19 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// This file has the operations on carts, which have an element for each field.
+// This file has the operations on hashes, which have an element for each field.
 
-var cartReads = meanings[read]{
+var hashReads = meanings[read]{
 	command.HashGet:     {answer: readField, estimate: fieldsCost},
 	command.HashGetMany: {answer: readFields, estimate: fieldsCost, unseen: abandonedCost},
-	command.HashGetAll:  {answer: readCart, estimate: wholeCost, unseen: visitingCost},
+	command.HashGetAll:  {answer: readHash, estimate: wholeCost, unseen: visitingCost},
 	command.HashExists:  {answer: readFieldExists, estimate: lookupCost, unseen: unsentFieldCost},
 	command.HashFields:  {answer: readFieldNames, estimate: wholeCost, unseen: scanningCost},
 	command.HashValues:  {answer: readFieldValues, estimate: wholeCost, unseen: scanningCost},
-	command.HashLength:  {answer: readCartLength},
+	command.HashLength:  {answer: readHashLength},
 }
 
-var cartWrites = meanings[write]{
+var hashWrites = meanings[write]{
 	command.HashSet:       {apply: (*Writer).setFields, cells: pairsNamed, held: bulkyPairsCost},
 	command.HashSetNew:    {apply: (*Writer).setNewField, held: bulkyPairsCost},
 	command.HashDelete:    {apply: (*Writer).deleteFields, cells: argumentsNamed, held: bulkyFieldsCost, removes: true},
@@ -51,10 +51,10 @@ func readFields(_ []byte, record *table.Record, c *command.Command) []byte {
 	return reply
 }
 
-func readCart(buffer []byte, record *table.Record, _ *command.Command) []byte {
-	count := record.Live(keytype.Cart)
+func readHash(buffer []byte, record *table.Record, _ *command.Command) []byte {
+	count := record.Live(keytype.Hash)
 	reply := resp.AppendArray(slices.Grow(buffer, record.LiveBytes()+(count+1)*bulkFraming), 2*count)
-	scanValues(record, keytype.Cart, func(name string, value []byte) {
+	scanValues(record, keytype.Hash, func(name string, value []byte) {
 		reply = resp.AppendBulkString(reply, name[len(table.Fields):])
 		reply = resp.AppendBulk(reply, value)
 	})
@@ -66,23 +66,23 @@ func readFieldExists(_ []byte, record *table.Record, c *command.Command) []byte 
 }
 
 func readFieldNames(buffer []byte, record *table.Record, _ *command.Command) []byte {
-	reply := resp.AppendArray(buffer, record.Live(keytype.Cart))
-	scanValues(record, keytype.Cart, func(name string, _ []byte) {
+	reply := resp.AppendArray(buffer, record.Live(keytype.Hash))
+	scanValues(record, keytype.Hash, func(name string, _ []byte) {
 		reply = resp.AppendBulkString(reply, name[len(table.Fields):])
 	})
 	return reply
 }
 
 func readFieldValues(buffer []byte, record *table.Record, _ *command.Command) []byte {
-	reply := resp.AppendArray(slices.Grow(buffer, record.LiveBytes()+bulkFraming), record.Live(keytype.Cart))
-	scanValues(record, keytype.Cart, func(_ string, value []byte) {
+	reply := resp.AppendArray(slices.Grow(buffer, record.LiveBytes()+bulkFraming), record.Live(keytype.Hash))
+	scanValues(record, keytype.Hash, func(_ string, value []byte) {
 		reply = resp.AppendBulk(reply, value)
 	})
 	return reply
 }
 
-func readCartLength(_ []byte, record *table.Record, _ *command.Command) []byte {
-	return integerReply(record.Live(keytype.Cart))
+func readHashLength(_ []byte, record *table.Record, _ *command.Command) []byte {
+	return integerReply(record.Live(keytype.Hash))
 }
 
 func (w *Writer) setFields(c *command.Command) []byte {
@@ -94,7 +94,7 @@ func (w *Writer) setFields(c *command.Command) []byte {
 		}
 		w.put(field.name, old.Set(w.by, c.Arguments[field.index+1]))
 	}
-	return w.admit(keytype.Cart, integerReply(added))
+	return w.admit(keytype.Hash, integerReply(added))
 }
 
 func (w *Writer) setNewField(c *command.Command) []byte {
@@ -107,7 +107,7 @@ func (w *Writer) setNewField(c *command.Command) []byte {
 // deleteFields leaves tombstones for missing fields too, while there is room. They repeat the removals that it finds,
 // in case those are lost with their disks.
 func (w *Writer) deleteFields(c *command.Command) []byte {
-	w.discardHidden(keytype.Cart)
+	w.discardHidden(keytype.Hash)
 	removed, roomy := 0, w.hasRoomForTombstones(c)
 	for _, field := range w.elementsNamed(table.Fields, c.Arguments, 1) {
 		old := w.record.Cell(field.name)
@@ -133,7 +133,7 @@ func (w *Writer) incrementField(c *command.Command) []byte {
 	if len(w.parts) == 0 {
 		return reply
 	}
-	return w.admit(keytype.Cart, reply)
+	return w.admit(keytype.Hash, reply)
 }
 
 // fieldsCost takes each field that a read names to be as large as it could be.
@@ -159,7 +159,7 @@ func unsentFieldCost(record *table.Record, _ *command.Command, _ []byte) time.Du
 	return bulkyCost(record, 1)
 }
 
-// scanningCost is for a read that goes through a whole cart, and sends only a part of each field.
+// scanningCost is for a read that goes through a whole hash, and sends only a part of each field.
 func scanningCost(record *table.Record, c *command.Command, reply []byte) time.Duration {
 	return max(ScanCost(record)-answerCost(record, c, len(reply)), 0)
 }
