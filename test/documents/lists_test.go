@@ -30,7 +30,7 @@ func TestTheKnownIssuesAndAssumptionsAreThoseThatTestsAreMarkedWith(t *testing.T
 	}
 }
 
-// An operator searches the table for what status has printed, so its quotations must stay exact.
+// An operator searches the tables for what status has printed, so its quotations must stay exact.
 func TestTheStatusMessagesThatAreQuotedExist(t *testing.T) {
 	t.Chdir("../..")
 	var source strings.Builder
@@ -39,12 +39,16 @@ func TestTheStatusMessagesThatAreQuotedExist(t *testing.T) {
 			source.WriteString(read(t, path))
 		}
 	}
-	_, section, _ := strings.Cut(read(t, "docs/troubleshooting.md"), "| message | action |\n| --- | --- |\n")
-	table, _, found := strings.Cut(section, "\n\n")
-	if !found {
+	sections := strings.Split(read(t, "docs/troubleshooting.md"), "| message | action |\n| --- | --- |\n")[1:]
+	if len(sections) == 0 {
 		t.Fatal("docs/troubleshooting.md has no table of messages")
 	}
-	for row := range strings.Lines(table) {
+	var rows []string
+	for _, section := range sections {
+		table, _, _ := strings.Cut(section, "\n\n")
+		rows = append(rows, strings.Split(table, "\n")...)
+	}
+	for _, row := range rows {
 		messages, _, _ := strings.Cut(row, " | ")
 		for _, quotation := range inlineCode.FindAllString(messages, -1) {
 			for words := range strings.SplitSeq(strings.Trim(quotation, "`"), "…") {

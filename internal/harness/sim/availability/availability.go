@@ -1,6 +1,6 @@
 // Package availability says which shards owe service, in which regions and from when, while faults are in force.
 //
-// It restates the rules of docs/troubleshooting.md over facts that only the simulator's world knows, and asks no
+// It restates the rules of docs/faults.md over facts that only the simulator's world knows, and asks no
 // node for anything. It cannot see a machine rejoin its group or lose its vote. So it takes either as done only
 // once the rules say that it must be, and until then owes only what would be owed both ways.
 package availability
