@@ -57,12 +57,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.region }} has no direct link with {{ $labels.to }}" }
 
-      # A shard keeps at most 4 GiB for a region that is away.
+      # A shard keeps only 4 GiB for a region that is away, once under a quarter of the disk is free.
       - alert: TidemarkBacklogLarge
         expr: max by (region) (tidemark_largest_backlog_bytes) > 2 * 1024 ^ 3
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "A shard in {{ $labels.region }} has used half of its room for undelivered writes" }
+        annotations: { summary: "A shard in {{ $labels.region }} holds over 2 GiB of undelivered writes" }
 
       - alert: TidemarkRequestsFailing
         expr: |
