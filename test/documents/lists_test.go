@@ -13,7 +13,7 @@ func TestTheKnownIssuesAndAssumptionsAreThoseThatTestsAreMarkedWith(t *testing.T
 	t.Chdir("../..")
 	for _, list := range []struct{ mark, page, entry string }{
 		{`(?:known\.Bug|onlyLocalDisksPass)\(t, "(\w+)"`, "known-issues.md", `(?m)^Bug \[(\w+)\]`},
-		{`known\.Limit\(t, "(\w+)"`, "assumptions.md", `(?m)^### .* \((\w+)\)$`},
+		{`known\.Limit\(t, "(\w+)"`, "assumptions.md", `(?m)^Limit \[(\w+)\]`},
 	} {
 		marked, listed := map[string]bool{}, map[string]bool{}
 		eachMatch(t, ".", "_test.go", list.mark, func(_, id string) { marked[id] = true })
