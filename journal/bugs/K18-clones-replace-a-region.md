@@ -2,7 +2,7 @@
 
 **Narrowed by** [the rule that only an operator gives up a disk](../lost-disks.md), which is the first option below. Clones on empty disks now wait for an operator.
 It was first recorded as ended, but [a reading of the changed tests](T6-changed-tests.md) played the old scene again. Clones on copies of the disks still pass for a power cut,
-and the wrong answer also follows once the operator has given the order. That is now [an assumption](../../docs/assumptions.md#no-two-computers-have-the-same-host-identity-k18).
+and the wrong answer also follows once the operator has given the order. That is now [an assumption](../../docs/assumptions.md#no-two-computers-have-the-same-host-identity).
 The argument below holds for it, with a power cut as the first run. The rest of this page is how things stood before.
 
 **Found by** reasoning, in [L3a](L3a-old-machines-in-a-cut.md), and shown by an independent test of recoveries, on real processes.
