@@ -98,7 +98,7 @@ func (c cluster) testGoRedisCache(t *testing.T) {
 	})
 }
 
-// These two follow the recipes in docs/clients.md.
+// These two follow the recipes in docs/modelling.md.
 func (c cluster) testLockRecipe(t *testing.T) {
 	ann := prefixed(t, plain(t, c.addresses["us-1"]), "STRONG")
 	bo := prefixed(t, plain(t, c.addresses["ap-1"]), "STRONG")

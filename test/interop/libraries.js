@@ -38,7 +38,7 @@ await sessions.clear();
 assert.equal(await sessions.length(), 0);
 client.destroy();
 
-const openKeyv = new Function("Keyv", "KeyvRedis", "url", `return ${process.argv[3]}`).bind(null, Keyv, KeyvRedis);
+const openKeyv = new Function("Keyv", "KeyvRedis", "url", `${process.argv[3]} return keyv;`).bind(null, Keyv, KeyvRedis);
 const cache = openKeyv(url);
 const errors = [];
 cache.on("error", (error) => errors.push(error));

@@ -6,15 +6,15 @@ import json
 import logging
 import sys
 
-from redis import Redis, RedisCluster, RedisError
+from redis import Redis, RedisError
 from redis.backoff import NoBackoff
-from redis.cluster import LoadBalancingStrategy
 from redis.exceptions import RedisClusterException
 from redis.retry import Retry
 
 logging.disable()  # it logs every redirection with a traceback
 code, host, port, username, password = sys.argv[1:]
-client = eval(code)
+client = None
+exec(code if "client = " in code else f"client = {code}")
 
 
 def send(line):

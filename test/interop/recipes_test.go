@@ -17,14 +17,18 @@ import (
 	"github.com/quayside/tidemark/internal/harness/known"
 )
 
-// recipe returns the code with which the manual opens a library.
+// recipe returns the code with which the manual opens a library: an expression in the library's row of a table,
+// or the statements under a heading of its own.
 func recipe(t *testing.T, library string) string {
 	manual, err := os.ReadFile("../../docs/clients.md")
-	row := regexp.MustCompile("(?m)^\\| " + regexp.QuoteMeta(library) + " \\| `([^`]+)`").FindSubmatch(manual)
-	if row == nil {
-		t.Fatalf("the manual has no recipe for %s: %v", library, err)
+	name := regexp.QuoteMeta(library)
+	for _, pattern := range []string{"(?m)^\\| " + name + " \\| `([^`]+)`", "(?m)^### " + name + "\n\n```\\w+\n([^`]+)```"} {
+		if found := regexp.MustCompile(pattern).FindSubmatch(manual); found != nil {
+			return string(found[1])
+		}
 	}
-	return string(row[1])
+	t.Fatalf("the manual has no recipe for %s: %v", library, err)
+	return ""
 }
 
 var clusterRecipes = []string{"go-redis, cluster", "ioredis, cluster", "node-redis, cluster", "redis-py 7, cluster"}

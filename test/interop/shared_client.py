@@ -8,14 +8,11 @@ import json
 import sys
 import threading
 
-from redis import RedisCluster
-from redis.backoff import NoBackoff
-from redis.cluster import LoadBalancingStrategy
 from redis.exceptions import MovedError
-from redis.retry import Retry
 
 code, host, port, username, password = sys.argv[1:]
-client = eval(code)
+client = None
+exec(code)  # which opens the client
 
 
 class LateKey(str):
