@@ -119,6 +119,15 @@ func TestAWatchThatFailedForTheMomentCountsAsChanged(t *testing.T) {
 		"EXEC", "[STRONG NOQUORUM once= [{NOQUORUM }]]")
 }
 
+// Such a transaction has no slot, so no failed watch can be told for an earlier caller's.
+func TestAFailedWatchGuardsATransactionWithNoKeys(t *testing.T) {
+	h, _ := startTransacting(t, Limits{})
+	h.dial().script(
+		"WATCH NOQUORUM", "(error) NOQUORUM…", "MULTI", "OK", "PING", "QUEUED", "EXEC", "[STRONG NOQUORUM once= [{NOQUORUM }]]",
+		"WATCH ERR", "(error) ERR…", "MULTI", "OK", "EXEC", "(error) EXECABORT …",
+	)
+}
+
 func TestAReadAfterWatchIsAtLeastCausal(t *testing.T) {
 	h, _ := startTransacting(t, Limits{})
 	h.dial().script("CONSISTENCY EVENTUAL", "OK", "WATCH k", "OK", "GET k", "CAUSAL k…", "UNWATCH", "OK", "GET k", "EVENTUAL k…")

@@ -159,7 +159,7 @@ func (c *connection) followWatch(call *call) {
 	request.Ticket = 0
 }
 
-// watchesFor returns what a transaction must compare, given its first key.
+// watchesFor returns what a transaction must compare, given its first key, which is nil if it has none.
 //
 // If a key could not be read for the moment, it counts as changed, so that the client's loop tries again. That is still
 // for the log to say: under a ONCE id, this EXEC may be the repeat of one that has run.
@@ -169,7 +169,8 @@ func (c *connection) watchesFor(key []byte) (watches []command.Watch, _ *command
 		switch {
 		case w.failure == nil:
 			watches = append(watches, command.Watch{Key: w.key, State: w.state})
-		case !watching && slot.Of(w.key) != slot.Of(key): // it could never have guarded this transaction, so it was an earlier caller's
+		case !watching && key != nil && slot.Of(w.key) != slot.Of(key):
+			// It could never have guarded this transaction, so it was an earlier caller's.
 		case w.failedForNow():
 			watches = append(watches, command.Watch{Key: w.key})
 		default:
