@@ -112,7 +112,7 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 	}
 	if len(t.keys) > 1 {
 		if ties.TooLarge(t.members) {
-			return replyKeysTooLarge
+			return t.refuseTie()
 		}
 		if m.outcome.Entangled = !m.ties.Admits(t.members); m.outcome.Entangled {
 			return nil
@@ -133,6 +133,19 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 		m.ties.Tie(m.clock, t.members)
 	}
 	return reply
+}
+
+// refuseTie answers a transaction whose keys are too large to tie. If only their tombstones make them so, that passes by itself.
+func (t *transaction) refuseTie() []byte {
+	live := make([]ties.Member, len(t.keys))
+	for index, key := range t.keys {
+		live[index] = ties.Member{Name: key, Bytes: t.inHand.turnTo(key).Size()}
+	}
+	if ties.TooLarge(live) {
+		return replyKeysTooLarge
+	}
+	t.machine.outcome.Crowded = true
+	return nil
 }
 
 func (t *transaction) noteSize(key []byte, record *table.Record) {

@@ -72,7 +72,7 @@ func (g *Graph) Len() int { return len(g.inOrder) }
 // Has reports whether a key is tied.
 func (g *Graph) Has(name []byte) bool { return !g.Empty() && g.byName[string(name)] != nil }
 
-// TooLarge reports whether some keys could never be tied.
+// TooLarge reports whether some keys cannot be tied at their present sizes, however few other ties there are.
 func TooLarge(members []Member) bool {
 	bytes := 0
 	for _, member := range members {
