@@ -4,6 +4,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/ties"
 	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -37,6 +38,9 @@ type bundle struct {
 	foundIn  era
 	effort   int // to merge it
 	outcomes []outcome
+	// fetches counts the keys that have yet to come from the disk. If any had to, the bundle is cold, and has only its group.
+	fetches int
+	cold    bool
 }
 
 // ties returns the agreed state's, with no notes from an earlier era.
@@ -56,8 +60,12 @@ func (r *Replica) needsBundle(c *Call) bool {
 
 func (r *Replica) publishBundle(c *Call, reply []byte) {
 	b := r.bundler.found[string(c.Key)]
-	if b == nil {
-		b = r.findBundle(c.Key)
+	if b == nil || b.cold && c.fetchedTiedKeys {
+		b = r.findBundle(c)
+	}
+	if b.cold {
+		r.awaitTiedKeys(c, b, reply)
+		return
 	}
 	result := outcome{c, reply, b.Vector}
 	r.whenPublishable(result, b.effort, func() {
@@ -74,12 +82,59 @@ func (r *Replica) publishBundle(c *Call, reply []byte) {
 	})
 }
 
-// findBundle compares both copies of a key, and of all that must go with it.
-func (r *Replica) findBundle(key []byte) *bundle {
-	b := &bundle{group: r.ties().GroupOf(key), foundIn: r.era()}
-	if r.polling && r.bundler.found == nil {
+// awaitTiedKeys has a call start again once the keys of a cold bundle have come. It waits only once, since a busy key gains ties meanwhile.
+func (r *Replica) awaitTiedKeys(c *Call, b *bundle, reply []byte) {
+	c.fetchedTiedKeys = true
+	r.enter(c, timeline.Disk)
+	r.waitlist.Await(&c.Call, func() *command.Error {
+		if b.fetches > 0 {
+			return errSlowDisk
+		}
+		return nil
+	}, func() { r.publish(c, reply) })
+}
+
+// findBundle returns that of a call's key, and of all that must go with it.
+func (r *Replica) findBundle(c *Call) *bundle {
+	b := &bundle{group: r.ties().GroupOf(c.Key), foundIn: r.era()}
+	if !c.fetchedTiedKeys {
+		r.fetchTiedKeys(b)
+	}
+	if !b.cold {
+		r.compareTiedKeys(b)
+	}
+	if !r.polling {
+		return b
+	}
+	if r.bundler.found == nil {
 		r.bundler.found = map[string]*bundle{}
 	}
+	for tied := range b.group.Names {
+		r.bundler.found[string(tied)] = b
+	}
+	return b
+}
+
+// fetchTiedKeys sends for those that are not cached. Nothing in this region need have touched the keys of another's transaction.
+func (r *Replica) fetchTiedKeys(b *bundle) {
+	fetched := func() {
+		if b.fetches--; b.fetches == 0 {
+			r.fetches++
+		}
+	}
+	for tied := range b.group.Names {
+		for _, keys := range [...]*table.Table{r.regional.Table(), r.agreed.Table()} {
+			if !keys.Cached(tied) {
+				b.cold = true
+				b.fetches++
+				keys.Fetch(r.State, tied, fetched)
+			}
+		}
+	}
+}
+
+// compareTiedKeys finds what the region lacks of each.
+func (r *Replica) compareTiedKeys(b *bundle) {
 	var past hlc.Vector
 	for tied := range b.group.Names {
 		ours, theirs := r.regional.Record(tied), r.agreed.Record(tied)
@@ -90,12 +145,8 @@ func (r *Replica) findBundle(key []byte) *bundle {
 		} else {
 			past = past.Join(ours.Vector())
 		}
-		if r.polling {
-			r.bundler.found[string(tied)] = b
-		}
 	}
 	b.Basis = r.basis(past)
-	return b
 }
 
 // noteShown may end what needsBundle says in the middle of a poll. The rest of its calls then find that they lack nothing.

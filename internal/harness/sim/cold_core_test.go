@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 func TestColdKeysAreNotReadInTheCore(t *testing.T) {
@@ -174,4 +175,33 @@ func TestATokenThatNamesAWholeBacklogDoesNotHaveItReadInTheCore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No bundle brings a key that a transaction only read, so nothing but their own bundles needs the other regions' copies.
+func TestABundleSendsForColdKeys(t *testing.T) {
+	const keys, clients = 600, 4
+	stageWith(t, 1, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Limits.CacheBytes = 1 << 20
+		shape.Limits.CheckpointInterval = 100 * time.Millisecond
+	}, func(s scene) {
+		eachKey := func(do func(key int)) {
+			s.Together(clients, func(first int) {
+				for key := first; key < keys; key += clients {
+					do(key)
+				}
+			})
+			s.Sleep(3 * time.Second)
+		}
+		eachKey(func(key int) {
+			s.visit(us).gets(causal, fmt.Sprintf("SET {t}%d %s", key, strings.Repeat("x", 4000)), "OK")
+		})
+		readBefore, fetchedBefore := s.counter(ap, "keys read by the core"), s.counter(ap, "keys fetched")
+		eachKey(func(key int) {
+			machine := s.in([]hlc.Region{us, ap}[key%2])[0]
+			s.transact(machine, transactionOf("", fmt.Sprint("STRLEN {t}", key), "INCR {t}hot"), "[4000")
+		})
+		read, fetched := s.counter(ap, "keys read by the core")-readBefore, s.counter(ap, "keys fetched")-fetchedBefore
+		s.expect(fetched > keys/2 && read <= keys/20, "the cores read %d keys, and %d were fetched", read, fetched)
+	})
 }
