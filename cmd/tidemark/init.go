@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/security/login"
@@ -23,8 +21,7 @@ import (
 
 const (
 	initRetryInterval = 200 * time.Millisecond
-	// openingPatience is as long as a node opens its stores before it starts to tell clients so.
-	openingPatience = 5 * time.Second
+	startingPatience  = 15 * time.Second
 )
 
 func newInitCommand() *cobra.Command {
@@ -40,17 +37,12 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			var keyring *certificate.Keyring
-			var asClient login.Login
 			if settings.Certificates != "" {
 				keys, err := certificate.Load(settings.Locate(settings.Certificates), certificate.Operator)
 				if err != nil {
 					return err
 				}
 				keyring = certificate.NewKeyring(keys)
-				asClient.TLS, err = certificate.ClientSettings(certificate.TrustPath(settings.Locate(settings.Certificates)))
-				if err != nil {
-					return err
-				}
 			}
 			dial := transport.Resolving(names.NewBook(net.DefaultResolver.LookupNetIP, nil), transport.Dialer(keyring))
 			deadline := time.Now().Add(patience)
@@ -65,35 +57,30 @@ func newInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			awaitClientPorts(login.With(command.Context(), asClient), admin.MembersOf(founded.Map))
-			fmt.Fprintf(command.OutOrStdout(), "founded cluster %s: %d nodes, %d shards\n`tidemark status --config %s` shows when it is ready\n",
-				founded.ID, len(founded.Map.Nodes), len(founded.Map.Shards), configPath)
+			fmt.Fprintf(command.OutOrStdout(), "founded cluster %s: %d nodes, %d shards\n", founded.ID, len(founded.Map.Nodes), len(founded.Map.Shards))
+			fmt.Fprintln(command.OutOrStdout(), describeStart(command.Context(), admin.MembersOf(founded.Map)))
 			return nil
 		},
 	}
 	requireConfig(command, &configPath)
+	addLoginFlags(command, func() (login.Login, error) { return configuredLogin(configPath) })
 	command.Flags().DurationVar(&patience, "wait", 10*time.Second, "how long to wait for nodes that are still starting")
 	return command
 }
 
-// awaitClientPorts gives the nodes a moment to open their stores. They accept no client meanwhile, so a status that came
-// straight after init would take them for dead. The cluster is founded whatever happens here, so nothing is an error.
-func awaitClientPorts(ctx context.Context, members []admin.Member) {
-	ctx, cancel := context.WithTimeout(ctx, openingPatience)
+// describeStart waits for a new cluster's first elections. Until they are over, a status would report nodes as dead and regions as blocked.
+// The cluster is founded whatever happens here, so nothing is an error.
+func describeStart(ctx context.Context, members []admin.Member) string {
+	ctx, cancel := context.WithTimeout(ctx, startingPatience)
 	defer cancel()
-	var waiting sync.WaitGroup
-	for _, member := range members {
-		waiting.Go(func() {
-			for ctx.Err() == nil && !servesClients(ctx, member.Address) {
-				time.Sleep(initRetryInterval / 4)
-			}
-		})
+	for ; ctx.Err() == nil; time.Sleep(initRetryInterval) {
+		answers := admin.Survey(ctx, members)
+		if admin.Summarize(answers).Healthy {
+			return "it is healthy"
+		}
+		if !slices.ContainsFunc(answers, func(answer admin.Answer) bool { return !answer.TurnedAway() }) {
+			return "it needs a few seconds to start, and `tidemark status` reports it as blocked until then; with a login, init waits for that"
+		}
 	}
-	waiting.Wait()
-}
-
-// servesClients does not log in, so NOAUTH is as good an answer as any.
-func servesClients(ctx context.Context, address string) bool {
-	_, err := admin.Call(ctx, address, "PING")
-	return err == nil || strings.HasPrefix(err.Error(), string(command.NoAuth))
+	return "it is not healthy yet; `tidemark status` says why"
 }

@@ -116,8 +116,8 @@ func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 	m.start("ap-1")
 	m.awaitUnfounded("ap-1")
 	succeeds(t, "init", "--config", m.config)
-	if report, _ := tidemark(t, "status", "--config", m.config); strings.Contains(report, "does not answer") {
-		t.Errorf("straight after init, status takes a node for dead:\n%s", report)
+	if report, _ := tidemark(t, "status", "--config", m.config); strings.Contains(report, "does not answer") || strings.Contains(report, "BLOCKED") {
+		t.Errorf("straight after init, status takes a node for dead or a region for cut off:\n%s", report)
 	}
 	fails(t, "already belongs", "init", "--config", m.config)
 	awaitStatus(t, "--config", m.config, healthy)

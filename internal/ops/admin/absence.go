@@ -47,7 +47,7 @@ func (o *Overview) findAbsences() {
 			}
 		case answer.onAClone():
 			o.addProblem(answer.Name+" cannot join: "+answer.Error, "It joins by itself once that is done.")
-		case answer.turnedAway():
+		case answer.TurnedAway():
 			o.addProblem(fmt.Sprintf("%s turned you away: %s.", answer.Name, answer.Error),
 				"Log in as an admin, with --user and --password-file.")
 		case answer.distrusted:

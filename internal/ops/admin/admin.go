@@ -59,13 +59,20 @@ type Answer struct {
 	distrusted bool
 }
 
-// turnedAway reports whether the member is running, but would not let the operator in.
-func (a *Answer) turnedAway() bool { return turnsAway(a.Error) }
+// TurnedAway reports whether the member is running, but would not let the operator in.
+func (a *Answer) TurnedAway() bool { return turnsAway(a.Error) }
 
 // turnsAway reports whether an error's text refuses the operator's login or rights, which no repeat can mend.
 func turnsAway(text string) bool {
 	class, _, _ := strings.Cut(text, " ")
 	return slices.Contains([]command.Class{command.NoAuth, command.WrongPassword, command.NoPermission}, command.Class(class))
+}
+
+// TurnedAway reports whether the first refusal in an error is of that kind.
+func TurnedAway(err error) bool {
+	refusal, _ := errors.AsType[Refusal](err)
+	atLogin, _ := errors.AsType[login.Refusal](err)
+	return turnsAway(string(refusal)) || turnsAway(string(atLogin))
 }
 
 // takesPart reports whether the member is running and talks to its peers, as far as it can tell.

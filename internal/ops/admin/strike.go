@@ -47,7 +47,7 @@ func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 	case index < 0 && len(strike.blocked) > 0 && !strike.predecessor: // it was removed
 	case index < 0:
 		return nil, fmt.Errorf("the cluster has no node called %q", dead)
-	case answers[index].turnedAway():
+	case answers[index].TurnedAway():
 		return nil, fmt.Errorf("%s is running, and turned you away: %s", dead, answers[index].Error)
 	case strike.predecessor && answers[index].Report == nil:
 		return nil, fmt.Errorf("%s has taken the place of another host, and must answer before that one is struck: %s",

@@ -48,7 +48,7 @@ func PlanTrust(ctx context.Context, members []Member, regions []string) (*Trust,
 	trust := &Trust{regions: slices.Compact(slices.Sorted(slices.Values(regions)))}
 	for _, answer := range answers {
 		switch {
-		case answer.turnedAway():
+		case answer.TurnedAway():
 			return nil, fmt.Errorf("%s turned you away: %s; log in as an admin", answer.Name, answer.Error)
 		case answer.Report == nil:
 			trust.absent = append(trust.absent, answer)
