@@ -106,7 +106,7 @@ func withProgress(report *record.Report, describe func() string, work func() err
 	}
 	report.Log("in %.1f s, %s", time.Since(began).Seconds(), describe())
 	if report.Named.Load() > 0 {
-		return fmt.Errorf(`all is done but for what the %d lines with %w have named`, report.Named.Load(), errNotCarried)
+		return fmt.Errorf(`all is done but for what is marked %w above (%d in all)`, errNotCarried, report.Named.Load())
 	}
 	return nil
 }

@@ -55,6 +55,9 @@ run "tidemark reload". This fails while a node is down or a region is cut off.`,
 			ctx, cancel := context.WithTimeout(command.Context(), patience)
 			defer cancel()
 			prefixes, err := admin.AwaitStrongOnly(ctx, members)
+			if admin.TurnedAway(err) {
+				return err
+			}
 			if err != nil {
 				return fmt.Errorf("not yet in force everywhere: %w", err)
 			}

@@ -314,7 +314,12 @@ func expectPagesToNeedRights(t *testing.T, cluster *dev.Cluster, entry login.Log
 		passwordFile := filepath.Join(t.TempDir(), "password")
 		must(t, os.WriteFile(passwordFile, []byte(watchers), 0o600))
 		succeeds(t, "status", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"), "--user", "watcher", "--password-file", passwordFile)
-		fails(t, "NOPERM", "erase", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"), "--user", "watcher", "--password-file", passwordFile)
+		// None may repeat what was refused.
+		for _, words := range [][]string{{"erase"}, {"strong-only", "--wait", "1h"}, {"export"}} {
+			words = append(words, "--config", filepath.Join(cluster.Dir(), "tidemark.toml"), "--password-file", passwordFile)
+			fails(t, "NOPERM", append(words, "--user", "watcher")...)
+			fails(t, "WRONGPASS", append(words, "--user", "stranger")...)
+		}
 	})
 	scraper := login.With(t.Context(), login.Login{TLS: entry.TLS, User: "scraper", Password: passwords["scraper"]})
 	_, err := admin.Call(scraper, nodes[0].Addr, "TIDEMARK", "TOP")

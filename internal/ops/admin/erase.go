@@ -107,7 +107,7 @@ func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error)
 		err := ask(ctx, answer.Address, "ERASE", &order)
 		if err == nil {
 			e.orders[answer.Name] = order
-		} else if turnsAway(err.Error()) { // after any other error it is asked again
+		} else if TurnedAway(err) { // after any other error it is asked again
 			return "", fmt.Errorf("%s: %w", answer.Name, err)
 		}
 		return "a round to begin", nil

@@ -93,7 +93,7 @@ func (m *Mover) change(ctx context.Context, words ...string) (string, error) {
 func isVerdict(err error) bool {
 	text := err.Error()
 	passing := func(reason error) bool { return strings.HasSuffix(text, reason.Error()) }
-	return strings.HasPrefix(text, "NOPERM ") ||
+	return TurnedAway(err) ||
 		strings.HasPrefix(text, "ERR ") && !passing(directory.ErrElsewhere) && !passing(directory.ErrContended)
 }
 

@@ -47,6 +47,9 @@ func AwaitStrongOnly(ctx context.Context, members []Member) ([]string, error) {
 	var obstacle error
 	for {
 		fences, err := fenceAll(ctx, members)
+		if TurnedAway(err) {
+			return nil, err
+		}
 		if err != nil || first != nil && !slices.Equal(first[0].StrongOnly, fences[0].StrongOnly) {
 			first = nil // a node may have been taking such writes meanwhile
 		}

@@ -55,6 +55,9 @@ type Cluster struct {
 // Open gets a cluster's layout from the first member that answers.
 func Open(ctx context.Context, members []admin.Member) (*Cluster, error) {
 	reply, err := firstLayout(ctx, members)
+	if admin.TurnedAway(err) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, fmt.Errorf("no node answered; is the cluster running? (%w)", err)
 	}
