@@ -134,6 +134,12 @@ func failsFastWhileACutOrAnOverloadLasts(t *testing.T, d *driver) {
 	}
 }
 
+func (r *region) awaitRequestFor(t *testing.T, key string) {
+	await(t, "a request for "+key+" has come", func() bool {
+		return slices.ContainsFunc(r.requests(), func(q request) bool { return q.words[1] == key })
+	})
+}
+
 // In a cut, a token from the far side holds up every reply behind its own.
 func keepsTravellersOffOtherSessionsConnections(t *testing.T, d *driver) {
 	signer := token.NewSigner("test", topology.FirstTokenKeys(topology.TokenSecret{1}))
@@ -152,16 +158,17 @@ func keepsTravellersOffOtherSessionsConnections(t *testing.T, d *driver) {
 	// Each comes once those before it have stalled, until they have all the connections that they may.
 	for number := range 10 {
 		s := c.session(abroad)
-		reads.Go(func() { s.call(causal, "get", "key").is(`"causal"`) })
-		await(t, "a traveller waits", func() bool { return len(r.requests()) > number })
+		key := fmt.Sprint("key", number)
+		reads.Go(func() { s.call(causal, "get", key).is(`"causal"`) })
+		r.awaitRequestFor(t, key)
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.session(atHome).call(causal, "get", "key").is(`"causal"`)
 	requests := r.requests()
 	close(healed)
 	reads.Wait()
-	home := requests[slices.IndexFunc(requests, func(q request) bool { return q.token == atHome })]
-	if slices.ContainsFunc(requests[:10], func(q request) bool { return q.connection == home.connection }) {
+	home := slices.IndexFunc(requests, func(q request) bool { return q.token == atHome })
+	if slices.ContainsFunc(requests[:home], func(q request) bool { return q.connection == requests[home].connection }) {
 		t.Errorf("a read at home was sent behind a traveller's: %+v", requests)
 	}
 }
@@ -188,8 +195,9 @@ func keepsOtherCallsOffConnectionsThatWaitForTokens(t *testing.T, d *driver) {
 		if call[1] == "views" {
 			s = c.session()
 		}
-		running.Go(func() { s.call(eventual, call[0].(string), call[1:]...) })
-		await(t, "the call has come", func() bool { return len(r.requests()) > number })
+		key := fmt.Sprint(call[1], number) // which tells the call from the repeat of an earlier one
+		running.Go(func() { s.call(eventual, call[0].(string), append([]any{key}, call[2:]...)...) })
+		r.awaitRequestFor(t, key)
 		time.Sleep(20 * time.Millisecond) // so that its connection counts as stalled
 	}
 	requests := r.requests()
