@@ -57,7 +57,7 @@ func (g *Group) mayHaveBeenHeard(theirs recovery.History) bool {
 // one that only the last did. The logs tell whether that matters: if theirs has committed all of this one, nothing is given up.
 func (g *Group) mayFollow(from topology.NodeID, a recovery.Answer) bool {
 	c, uncleanTerm := &g.member.rejoin.comparison, a.History.UncleanTerm()
-	if !a.Leads && !a.Running.Lists(g.member.id) && !g.damaged() {
+	if !a.Leads && !a.Running.Lists(g.member.id) {
 		return false // it has no log to offer yet
 	}
 	if !g.mayHaveOnlyCopy(a.History) || !g.mayHaveBeenHeard(a.History) {

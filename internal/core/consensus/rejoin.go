@@ -137,7 +137,10 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 			g.logger.Info("this member's ID was removed; taking a new one")
 			g.takeNewID()
 		}
-	case m.rejoin.starting || g.copying() || !g.mayFollow(from, a):
+	case m.rejoin.starting || g.copying():
+	case g.damage.lostState && !a.Led && !a.Running.Lists(m.id): // a mend gives up nothing of the log
+		g.mendFrom(from, a)
+	case !g.mayFollow(from, a):
 	case a.Running.Lists(m.id):
 		if g.Clock.Elapsed() >= m.rejoin.fetchAt && !g.sitsOut() && !m.rejoin.replay.paused {
 			g.fetch(from)
@@ -151,8 +154,6 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 		} else {
 			g.askToJoin(from, g.seatFor(a))
 		}
-	case g.damage.lostState && !a.Led:
-		g.mendFrom(from, a)
 	}
 }
 

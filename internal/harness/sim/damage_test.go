@@ -144,6 +144,22 @@ func TestADamagedStateSetsNothingElseAside(t *testing.T) {
 	})
 }
 
+// No peer then has a vote, and so none can show that it has the whole log. But a mend gives up nothing of that.
+func TestADamagedStateSetsNothingElseAsideAfterAPowerCut(t *testing.T) {
+	stageWith(t, 3, briefCheckpoints, func(s scene) {
+		for round, machine := range s.in(us) {
+			s.raw(machine, causal, "SET", "k", fmt.Sprint(round))
+			s.Sleep(5 * time.Second)
+			machine.DamageState()
+			s.cutPower(s.in(us)...)
+			restart(s.in(us)...)
+			s.awaitHealthy("stuck: a damaged node does not become ready")
+			s.settlesOn("GET k", fmt.Sprint(round))
+		}
+		s.expect(len(s.copiesSetAside()) == 0, "%d copies were set aside", len(s.copiesSetAside()))
+	})
+}
+
 // In a cut, so that the region's own disks have the only copies, any of them are damaged or lose power, and again while
 // they mend. No disk is emptied. A write may be lost only if the group waited, and an operator gave damaged data up.
 func TestNoDamageLosesAWriteWithoutAStrike(t *testing.T) {
