@@ -155,7 +155,7 @@ func (c *diskCheck) tick() {
 	}
 	if now >= q.judgeAt {
 		q.judgeAt = now + g.config.Heartbeat
-		poll := g.poll()
+		poll := g.recoverer.poll()
 		c.post(finding{verdict: c.judge(poll), lacksSentWrite: poll.LacksSentWrite(g.self)})
 		c.keepName(poll)
 	}

@@ -87,9 +87,6 @@ func (g *Group) shareAcknowledgement(message *raftpb.Message) {
 	}
 }
 
-// regional reports whether the whole group is in one region.
-func (g *Group) regional() bool { return len(g.neighbours) == len(g.config.Roster) }
-
 // commitIsEvident reports whether a message only announces a commit that its receiver can see for itself.
 func (g *Group) commitIsEvident(message *raftpb.Message) bool {
 	w := &g.member.followerCommit

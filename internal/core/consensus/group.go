@@ -16,7 +16,6 @@ package consensus
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,7 +45,7 @@ type Machine interface {
 	// Recovered starts a term in which the group was recovered. Unless doubt is None,
 	// entries that were committed before it may be missing.
 	Recovered(term uint64, doubt recovery.Doubt)
-	// RecoveredUncleanly follows a Recovery whose doubt no operator's word had ended beforehand. That includes a log's very first.
+	// RecoveredUncleanly follows a call of Recovered whose doubt no operator's word had ended beforehand. That includes a log's very first.
 	// Lives is as in recovery.History.
 	RecoveredUncleanly(term uint64, doubt recovery.Doubt, lives []uint64)
 	// Expect is shown each command as it enters the log, and may start to fetch what it will need.
@@ -178,11 +177,7 @@ type Config struct {
 
 // Group is one member of a group.
 type Group struct {
-	*Host
-	config     Config
-	self       topology.NodeID
-	neighbours []topology.NodeID // the roster's members in this region, this one included
-	logger     *slog.Logger
+	membership
 
 	log         *raftlog.Log
 	writes      writeQueue
@@ -195,21 +190,20 @@ type Group struct {
 	placedBy    uint64            // the latest version of the map that the group has been confirmed to match
 	movingSince time.Duration
 	// changes is the entries after applied that change the voters or the in-sync set, in order.
-	changes     []*raftpb.Entry
-	disk        recovery.Disk
-	damage      damage
-	diskCheck   diskCheck
-	reservation reservation
+	changes   []*raftpb.Entry
+	disk      recovery.Disk
+	damage    damage
+	diskCheck diskCheck
+	register  registerClient
+	recoverer recoverer
 	// durable is where the log on the disk ends.
 	durable raftlog.Point
-	// upToDate is the opposite of Lapsed in the member's answer.
+	// upToDate is the opposite of Interrupted in the member's answer.
 	upToDate bool
 	// keptAside means that the log has been set aside since the member last ran Raft.
 	// AsidesAtChange is how many copies of the stores were begun before the log's latest change.
 	keptAside      bool
 	asidesAtChange int
-	// knownFounded is as in recovery.Poll. It outlasts the census that found it out (see founded.go).
-	knownFounded bool
 	// givingUp means that GiveUpDamaged waits for such a copy.
 	givingUp bool
 	// everyoneHas is how far all members' logs reach, as the leader last said.
@@ -237,7 +231,6 @@ type Group struct {
 	replaying    bool   // it counts among replayingGroups
 
 	entry         []byte // reused from one proposal to the next
-	openedAt      time.Duration
 	tickedAt      time.Duration
 	appliedAtTick raftlog.Point
 	dirty, closed bool
@@ -256,8 +249,6 @@ type member struct {
 	startedAt time.Duration
 	standing  standing
 	rejoin    rejoin
-	attempt   attempt
-	census    census
 	// readingFor is the newcomers for which entries are on their way from the disk.
 	readingFor []topology.NodeID
 
@@ -278,7 +269,11 @@ type member struct {
 
 // Open starts a member on whatever the stores hold.
 func Open(host *Host, config Config) (*Group, error) {
-	g := &Group{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed(), tickedAt: host.Clock.Elapsed()}
+	g := &Group{membership: membership{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed()}}
+	g.tickedAt = g.openedAt
+	member := recoverableGroup{g}
+	g.register = registerClient{membership: &g.membership, answers: member.answers}
+	g.recoverer = recoverer{membership: &g.membership, member: member, register: &g.register, census: census{membership: &g.membership}}
 	g.diskCheck.group = g
 	g.kept.group = g
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
@@ -345,6 +340,7 @@ func (g *Group) takeNewID() {
 	g.member = &member{
 		id: id, startedAt: g.Clock.Elapsed(), leader: topology.Nobody, rejoin: newRejoin(),
 	}
+	g.recoverer.noteNewID()
 	g.breakOffDownload()
 	g.downloadTurn.giveUp()
 	g.noteReplaying()
@@ -433,11 +429,11 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 	case welcomeMessage:
 		return handle(r, from, decodeWelcome, g.onWelcome)
 	case prepareMessage:
-		return handle(r, from, decodePrepare, g.onPrepare)
+		return handle(r, from, decodePrepare, g.recoverer.onPrepare)
 	case promiseMessage:
-		return handle(r, from, decodePromise, g.onPromise)
+		return handle(r, from, decodePromise, g.recoverer.onPromise)
 	case registrationMessage:
-		return handle(r, from, decodeRegistration, g.onRegistration)
+		return handle(r, from, decodeRegistration, g.register.onRegistration)
 	case pageRequestMessage:
 		return handle(r, from, transfer.DecodeRequest, g.onPageRequest)
 	case endRequestMessage:
@@ -458,7 +454,7 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 	case leftoverFetchMessage:
 		return nil // the leftover has become a member again
 	case leftoverEntriesMessage:
-		return handle(r, from, decodeWelcome, g.onLeftoverEntries)
+		return handle(r, from, decodeWelcome, func(from topology.NodeID, w welcome) { g.recoverer.census.leftover.onEntries(g, from, w) })
 	case pageMessage:
 		return handle(r, from, transfer.DecodePage, g.onPage)
 	}
@@ -498,7 +494,7 @@ func (g *Group) Tick() {
 	g.registerHosts()
 	g.tickRejoin()
 	g.diskCheck.tick()
-	g.tickRecovery()
+	g.recoverer.tick()
 	g.tickRoom()
 	g.tickDownload()
 	g.tickWeighing()
@@ -564,41 +560,23 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 	if !g.adrift() {
 		return report
 	}
-	poll := g.poll()
+	poll := g.recoverer.poll()
 	decision := recovery.Explain(poll)
 	report.CheckingDisk = g.diskCheck.mayYetKeepName(poll, decision)
-	if decision.MayLose() && g.censusComplete() {
-		decision = g.amongOutsiders(decision)
-	} else if decision.MayLose() && len(g.config.Outsiders) > 0 {
-		// Only the proposer knows whether it waits for outsiders, but the word that would end that must cover this member too.
-		decision.Trustable = decision.Doubt.Trustable()
-	}
-	if decision.Action == recovery.AwaitMachines {
-		for _, absent := range decision.Absent {
-			report.WaitingFor = append(report.WaitingFor, cluster.Name(absent))
-			if !slices.Contains(g.config.Roster, absent) {
-				report.Outsiders = append(report.Outsiders, cluster.Name(absent))
-			}
-			if cluster.Nodes[absent].State == topology.Removed {
-				report.Removed = append(report.Removed, cluster.Name(absent))
-			}
-		}
-		report.LostDisks = decision.LostDisks
-		for _, name := range decision.Replaced {
-			report.Replaced = append(report.Replaced, cluster.Name(name))
-		}
-	}
-	report.AwaitsRegions = decision.Action == recovery.AwaitRegions
-	report.Trustable, report.MayBeRunning = decision.Trustable, decision.MayBeRunning
-	report.TooFew = decision.TooFew
-	report.AllStruck = decision.TooFew && !slices.ContainsFunc(decision.Absent, func(absent topology.NodeID) bool { return !g.Struck[absent] })
-	if decision.Action == recovery.AwaitEmptying {
-		for _, machine := range append([]topology.NodeID{decision.Proposer}, decision.Unrelated...) {
-			report.Unrelated = append(report.Unrelated, cluster.Name(machine))
-			if cluster.Nodes[machine].State == topology.Removed {
-				report.Removed = append(report.Removed, cluster.Name(machine))
-			}
-		}
-	}
+	g.recoverer.describeWait(&report, decision, cluster)
 	return report
+}
+
+// Copy is this member's answer to a machine whose map has removed it.
+func (g *Group) Copy() recovery.Copy {
+	return recovery.Copy{InUse: true, Last: g.log.Last(), History: g.loggedHistory()}
+}
+
+// onCopy takes an answer to a census, which is the disk check's if it comes from another region's log.
+func (g *Group) onCopy(from topology.NodeID, theirs recovery.Copy) {
+	if g.regional() && !g.Peers.Near(from) {
+		g.diskCheck.hear(from, theirs)
+	} else {
+		g.recoverer.onCopy(from, theirs)
+	}
 }

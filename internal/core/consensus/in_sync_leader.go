@@ -99,7 +99,7 @@ func (l *inSyncLeader) giveUp(g *Group) {
 
 // wanted returns the set that the leader would begin now. It is empty where no member could go on alone, so that nothing waits in vain.
 func (l *inSyncLeader) wanted(g *Group, present recovery.InSync) (set recovery.InSync) {
-	if _, open := g.register(); open {
+	if _, open := g.register.known(); open {
 		l.closedSince = 0
 	} else if l.closedSince == 0 {
 		l.closedSince = g.Clock.Elapsed()

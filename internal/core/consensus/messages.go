@@ -44,10 +44,6 @@ const (
 	rulingMessage
 )
 
-func (g *Group) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
-	g.sendAt(g.config.Address, to, kind, encode)
-}
-
 func (h *Host) sendAt(address peers.Address, to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
 	h.Peers.Send(to, address, func(w *wire.Writer) {
 		if w.Byte(byte(kind)); encode != nil {

@@ -49,7 +49,7 @@ func (g *Group) Place(placement Placement) {
 		g.movingSince = g.Clock.Elapsed()
 		g.member.appends++ // spoils any recovery that was begun on the old roster
 		clear(g.member.rejoin.answers)
-		g.member.census = census{}
+		g.recoverer.census.end()
 		g.noteMap(placement.Version)
 	}
 	g.config.Placement = placement
@@ -62,9 +62,6 @@ func (g *Group) replacesAbsent() bool {
 		return id != g.self && !g.config.seated(id) && !g.Peers.Alive(id)
 	})
 }
-
-// Leaving reports whether this member is about to be replaced.
-func (g *Group) Leaving() bool { return !g.config.seated(g.self) }
 
 // Placed reports whether the group has no more need of those leaving, and this member has seen so.
 // A recovery can give a leaver a vote after the move was confirmed.

@@ -83,7 +83,7 @@ func (g *Group) runRaft(state *raftpb.HardState) {
 	}
 	m.raft, m.rejoin.starting, m.progress.commit, g.dirty = node, false, state.GetCommit(), true
 	m.election.hear(g.Clock.Elapsed())
-	g.reservation.pause = 0
+	g.register.noteRaftStarted()
 	// The log now has all that the machine's earlier IDs can have acknowledged, or else records the doubt that it has.
 	g.disk, g.upToDate, g.keptAside = recovery.Proven, true, false
 	if len(g.log.PromisedWith()) > 0 {

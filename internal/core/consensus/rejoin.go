@@ -36,10 +36,6 @@ type rejoin struct {
 	firstTarget raftlog.Point
 	// pagedAt is when fetched last moved on, and pageTook how long that was after the time before.
 	pagedAt, pageTook time.Duration
-	// undecidedAt is when it was last not this member's turn to recover the group.
-	undecidedAt time.Duration
-	// reconsiderAt is when it next works out whether its turn has come.
-	reconsiderAt time.Duration
 	// since is a point in the log at which this ID was a voter.
 	since raftlog.Point
 	// foreseen is what the slow participants in this member's recovery would ask it for.
@@ -105,8 +101,8 @@ func (g *Group) answer() recovery.Answer {
 	a.Strikes = g.strikes()
 	a.Check = g.diskCheck.result()
 	a.MustWrite = g.kept.mayOutlastReboot()
-	a.Register, a.Registers = g.register()
-	a.Registers = a.Registers && g.registersForOthers()
+	a.Register, a.Registers = g.register.known()
+	a.Registers = a.Registers && g.register.servesOthers()
 	if g.config.SeenUncleanTerm != nil {
 		a.SeenUncleanTerm = g.config.SeenUncleanTerm()
 	}

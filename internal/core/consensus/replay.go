@@ -25,8 +25,8 @@ func newReplayer(machine Machine, newest version.Number) Replayer {
 	host := &Host{Peers: peers.None(), Counters: status.Counters{}}
 	host.Peers.SetNewest(newest)
 	return Replayer{&Group{
-		Host: host, config: Config{Machine: machine}, logger: slog.New(slog.DiscardHandler),
-		version: version.First, member: &member{leader: topology.Nobody},
+		membership: membership{Host: host, config: Config{Machine: machine}, logger: slog.New(slog.DiscardHandler)},
+		version:    version.First, member: &member{leader: topology.Nobody},
 	}}
 }
 

@@ -130,54 +130,11 @@ func (g *Group) awaitCandidate() {
 	}
 }
 
-// awaitsNewcomers reports whether the group has only just been recovered, by this member or with its promise,
-// and its slowest participant may still be on its way in. Another recovery would only send it back to the start.
-func (g *Group) awaitsNewcomers(participants []*recovery.Member, waited time.Duration) bool {
-	m := g.member
-	proposed := m.raft != nil && g.log.Last() == m.rejoin.since
-	promised := m.raft == nil && m.attempt.term != 0
-	if !proposed && !promised {
-		return false
-	}
-	// It hears of its ID, fetches the log and answers a probe, which leaves one round trip to spare.
-	const trips = 4
-	return slices.ContainsFunc(participants, func(other *recovery.Member) bool {
-		return other.Machine != g.self && waited < trips*min(g.Peers.DurableTrip(other.Machine), maxQuorumTrip)
-	})
-}
-
-// foreseeFetches notes what each slow participant in a recovery would fetch on hearing of it. Sent that unasked, it
-// is in a round trip sooner, and in time for the first campaign, which would otherwise be wasted at a cost of two more.
-func (g *Group) foreseeFetches() {
-	m := g.member
-	history := m.attempt.decision.History(m.attempt.term)
-	for _, other := range m.attempt.decision.Participants {
-		// One that must first set its own log aside asks for itself.
-		dropped, _ := history.Dropped(other.History, other.Last)
-		setsAside := dropped || slices.Contains(history.Struck, other.Machine) ||
-			other.Last != raftlog.Genesis && history.RecoveredWithout(other.Machine, other.History, m.attempt.term)
-		if other.Machine != g.self && g.Peers.DurableTrip(other.Machine) >= 2*g.config.Heartbeat && !setsAside {
-			held := [...]raftlog.Point{other.Applied, {}, other.Last}
-			m.rejoin.foreseen = append(m.rejoin.foreseen, fetch{id: m.attempt.fresh[other.Machine], held: held})
-		}
-	}
-}
-
 func (g *Group) answerForeseenFetches() {
 	for _, foreseen := range g.member.rejoin.foreseen {
 		g.onFetch(machineOf(foreseen.id), foreseen)
 	}
 	g.member.rejoin.foreseen = nil
-}
-
-// gainsNothing reports whether a recovery would give votes only to those who have them, and can elect a leader.
-// A member whose slot is vacant looks like a reason for one, but only a leader can let it back in.
-func gainsNothing(decision recovery.Decision) bool {
-	takesPart := func(id uint64) bool {
-		return slices.ContainsFunc(decision.Participants, func(m *recovery.Member) bool { return m.ID == id })
-	}
-	lacksQuorum := func(m *recovery.Member) bool { return !m.Votes() || !m.Running.Quorum(takesPart) }
-	return len(decision.Kept.Incoming) > 0 && !slices.ContainsFunc(decision.Participants, lacksQuorum)
 }
 
 // Slowness returns how much longer than usual a command may take because its quorum needs a member that lags, or a slow disk.

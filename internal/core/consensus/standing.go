@@ -1,12 +1,6 @@
 package consensus
 
-import (
-	"slices"
-	"time"
-
-	"github.com/quayside/tidemark/internal/core/consensus/recovery"
-	"github.com/quayside/tidemark/internal/model/topology"
-)
+import "time"
 
 // An unclean recovery that gives up a struck machine's copy cannot know what times that copy has closed, and new writes
 // may be stamped within them. If the machine still runs, its copy would seem to cover their tokens. So a member relies
@@ -44,29 +38,4 @@ func (g *Group) KeepStanding() {
 			m.standing.until = max(m.standing.until, now+StandingLasts)
 		}
 	})
-}
-
-// quietBesides returns how long it is since this machine can have answered a member that has none of these lives.
-func (g *Group) quietBesides(lives []uint64) time.Duration {
-	return g.Peers.Silence(slices.DeleteFunc(slices.Clone(g.config.Roster), func(machine topology.NodeID) bool {
-		return recovery.VoterOn(lives, machine) != 0
-	})...)
-}
-
-// lastHeardOf returns the latest time at which this machine, or one that is powered off, can have answered a member
-// that a recovery leaves out.
-func (g *Group) lastHeardOf(decision recovery.Decision) time.Duration {
-	for _, machine := range decision.GivenUp {
-		if g.PoweredOff[machine] {
-			return g.Clock.Elapsed()
-		}
-	}
-	return g.Clock.Elapsed() - g.quietBesides(decision.Lives())
-}
-
-// awaitsStruck reports, of a recovery that all have promised, whether a machine that it gives up may still have standing.
-func (g *Group) awaitsStruck() bool {
-	b := &g.member.attempt
-	mayRun := func(struck topology.NodeID) bool { return !g.PoweredOff[struck] }
-	return slices.ContainsFunc(b.decision.GivenUp, mayRun) && g.Clock.Since(b.heardAt) < strikeWait
 }
