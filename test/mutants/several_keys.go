@@ -26,7 +26,7 @@ var severalKeysMutants = []mutant{
 	{"bundle-lost-backup", "TestNoReaderSeesHalfATransactionWhoseBundlesTwoRegionsHaveLost", "",
 		"core/regional/apply.go", "m.streams.taps.require(m.Visible())", ""},
 	{"other-key-lost", "TestATransactionOnSeveralKeysThatTheLogLostComesBackWholeAndOnce", "",
-		"core/replica/several.go", "r.mayLackStrongOrphan(key, theirs)", "false"},
+		"core/replica/several.go", "r.orphans.mayLack(key, theirs)", "false"},
 	{"other-key-marked", "TestATransactionOnSeveralKeysThatTheLogLostComesBackWholeAndOnce", "",
 		"core/agreed/agreed.go", "!repeated && len(others) > 0", "false"},
 	{"other-key-token", "TestATransactionActsOnItsTokenForEveryKey", "",

@@ -8,23 +8,26 @@ import "github.com/quayside/tidemark/internal/model/hlc"
 
 // secondCopy is what a replica knows of other copies of its region's writes.
 type secondCopy struct {
+	*shardLogs
+
 	// lastShared is the last write that it saw committed by two voters.
 	lastShared hlc.Timestamp
 	// uncleanTerm is the latest of a lone voter whose inherited writes are known to be on a second disk.
 	uncleanTerm uint64
 }
 
-func (r *Replica) mayHaveOnlyCopy() bool {
-	return r.regionalLog.Alone() && r.secondCopy.uncleanTerm != r.regionalLog.UncleanTerms()[0]
+// mayBeMissing reports whether this disk may have the only copy of a write.
+func (s *secondCopy) mayBeMissing() bool {
+	return s.regionalLog.Alone() && s.uncleanTerm != s.regionalLog.UncleanTerms()[0]
 }
 
-func (r *Replica) noteSecondCopy() {
-	last := r.regional.LastWrite(r.region)
+func (s *secondCopy) tick() {
+	last := s.regional.LastWrite(s.region)
 	switch {
-	case !r.regionalLog.CaughtUp():
-	case !r.regionalLog.Alone():
-		r.secondCopy.lastShared = last
-	case last == r.secondCopy.lastShared || r.exchange.Exported(last):
-		r.secondCopy.uncleanTerm = r.regionalLog.UncleanTerms()[0]
+	case !s.regionalLog.CaughtUp():
+	case !s.regionalLog.Alone():
+		s.lastShared = last
+	case last == s.lastShared || s.exchange.Exported(last):
+		s.uncleanTerm = s.regionalLog.UncleanTerms()[0]
 	}
 }

@@ -27,9 +27,9 @@ type bundler struct {
 // era changes whenever either copy of the shard may have gone back.
 type era struct{ withdrawals, gaps, doubtedIn uint64 }
 
-func (r *Replica) era() era {
-	gaps, _ := r.regional.Gaps()
-	return era{r.regional.Withdrawals(), gaps, r.agreed.DoubtedIn()}
+func (l *shardLogs) era() era {
+	gaps, _ := l.regional.Gaps()
+	return era{l.regional.Withdrawals(), gaps, l.agreed.DoubtedIn()}
 }
 
 type bundle struct {

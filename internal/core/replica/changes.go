@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/scan"
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -28,23 +27,6 @@ const (
 )
 
 var errFeedOff = command.Errorf(command.Invalid, "the change feed is off; run `tidemark feed add PREFIX`")
-
-// tickFeed has the leader's log follow the shard map's prefixes, and begin a new history when one has ended.
-func (r *Replica) tickFeed() {
-	if r.settingFeed || r.regional.Feed().Records(r.Cluster.Feed) || !r.Serving() {
-		return
-	}
-	r.settingFeed = true
-	r.submitInBackground("settings of the feed", r.regionalLog, regional.SetFeed(r.Random.Uint64()|1, r.Cluster.Feed), func(bool) { r.settingFeed = false })
-}
-
-// wakeFeedReaders ends the waits of those in BLOCK, if the feed has news.
-func (r *Replica) wakeFeedReaders() {
-	if latest := r.regional.Feed().Latest(); latest != r.feedWokenAt {
-		r.feedWokenAt = latest
-		r.Watches.ShardChanged(r.shard)
-	}
-}
 
 // serveChanges leaves every call to the leader. A follower that lagged would take a new history for a foreign one.
 func (r *Replica) serveChanges(c *Call) bool {

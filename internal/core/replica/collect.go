@@ -19,6 +19,10 @@ import (
 //   - the agreed state, by dropping the value there, and then by a fence that
 //     refuses publications made from the state before the drop.
 type collector struct {
+	*shardLogs
+	sweeper   *sweeper
+	reclaimer *reclaimer
+
 	// Horizon is late by the whole grace, and pressed by a part of it.
 	horizon, pressed delayed
 	search           deletionSearch
@@ -29,8 +33,8 @@ type collector struct {
 	// scoutAfter is the last deletion that the scout has passed, and scoutMay how many more tombstones it may look at.
 	scoutAfter hlc.Timestamp
 	scoutMay   int
-	drops      int  // that are in flight
-	collecting bool // a collection is in flight
+	drops      int // that are in flight
+	collecting task
 	stalled    bool // the oldest deletions need no other look until a drop has ended
 }
 
@@ -74,101 +78,96 @@ type deletionRound struct {
 	floorTooLow           bool // for the deletion after those
 }
 
-// collect takes whichever steps the deletions need next.
-func (r *Replica) collect() {
-	c := &r.collector
-	opened, anyOpen := r.regional.Gaps()
-	if anyOpen || r.regional.Copying() { // the deletions of a copy are empty until it ends
+// tick takes whichever steps the deletions need next.
+func (c *collector) tick() {
+	opened, anyOpen := c.regional.Gaps()
+	if anyOpen || c.regional.Copying() { // the deletions of a copy are empty until it ends
 		return
 	}
 	if c.gaps != opened { // the horizon may rest on the word of a history that is lost
 		c.gaps, c.horizon, c.pressed = opened, delayed{}, delayed{}
 	}
-	safe := r.exchange.Horizon()
-	horizon := c.horizon.follow(safe, r.Clock.Elapsed(), r.TombstoneGrace)
-	pressed := c.pressed.follow(safe, r.Clock.Elapsed(), r.TombstoneGrace/pressedGraceShare)
-	if !r.searchDeletions(opened) {
+	safe := c.exchange.Horizon()
+	horizon := c.horizon.follow(safe, c.Clock.Elapsed(), c.TombstoneGrace)
+	pressed := c.pressed.follow(safe, c.Clock.Elapsed(), c.TombstoneGrace/pressedGraceShare)
+	if !c.searchDeletions(opened) {
 		return
 	}
 	// Hidden writes must first be destroyed, and their tombstones then collected. A write may be waiting for that room,
 	// so neither step has any grace.
-	hurried := r.regional.ReclaimPresses(horizon)
+	hurried := c.regional.ReclaimPresses(horizon)
 	if hurried {
 		pressed = safe
-		r.reclaim(safe, true)
+		c.reclaimer.reclaim(safe, true)
 	} else {
-		r.reclaim(horizon, false)
+		c.reclaimer.reclaim(horizon, false)
 	}
-	if r.regional.CollectionPresses() {
+	if c.regional.CollectionPresses() {
 		horizon = max(horizon, pressed)
 	}
-	mayScout, mayCollect := c.drops > 0 && c.scoutMay > 0, !c.collecting && !c.stalled
-	if !mayScout && !mayCollect || !r.regional.HasDeletionBy(horizon) { // which spares decoding it at every tick
+	mayScout, mayCollect := c.drops > 0 && c.scoutMay > 0, !c.collecting.running && !c.stalled
+	if !mayScout && !mayCollect || !c.regional.HasDeletionBy(horizon) { // which spares decoding it at every tick
 		return
 	}
-	horizon = min(horizon, r.publishedThrough()) // see forgotten.go
+	horizon = min(horizon, c.sweeper.publishedThrough()) // see forgotten.go
 	if mayScout {
-		r.scoutDeletions(horizon)
+		c.scoutDeletions(horizon)
 	}
 	if mayCollect {
-		r.collectOldest(horizon)
+		c.collectOldest(horizon)
 	}
 }
 
 // collectOldest drops a round of deletions once the agreed state holds nothing that they delete, whatever the scout has done.
-func (r *Replica) collectOldest(horizon hlc.Timestamp) {
-	c := &r.collector
-	switch round := r.readDeletions(&c.oldest, 0, horizon); {
+func (c *collector) collectOldest(horizon hlc.Timestamp) {
+	switch round := c.readDeletions(&c.oldest, 0, horizon); {
 	case len(round.stillHeld) > 0 || round.through == 0 && round.floorTooLow:
 		if c.stalled = true; c.drops == 0 {
 			c.scoutAfter, c.scoutMay = round.through, mostScouted
-			r.dropDeleted(horizon, round.stillHeld)
+			c.dropDeleted(horizon, round.stillHeld)
 		}
 	case round.through != 0:
-		r.Counters["tombstones collected"] += uint64(round.tombstones)
-		c.collecting = true
+		c.Counters["tombstones collected"] += uint64(round.tombstones)
 		// The least horizon that is true, so that earlier deletions do not stop a restore.
-		collection := regional.Collect(round.through, round.lastQueuedAt, r.agreed.Clock())
-		r.submitInBackground(collectionWork, r.regionalLog, collection, func(bool) { c.collecting = false })
+		collection := regional.Collect(round.through, round.lastQueuedAt, c.agreed.Clock())
+		c.start(&c.collecting, collectionWork, c.regionalLog, collection, nil)
 	}
 }
 
 // scoutDeletions uses the time that a drop takes to start those of the following rounds. If each round waited
 // for its own, a few strong deletions would hold all tombstones to one round for each trip between regions.
-func (r *Replica) scoutDeletions(horizon hlc.Timestamp) {
-	c := &r.collector
-	round := r.readDeletions(&c.scout, c.scoutAfter, horizon)
+func (c *collector) scoutDeletions(horizon hlc.Timestamp) {
+	round := c.readDeletions(&c.scout, c.scoutAfter, horizon)
 	c.scoutAfter, c.scoutMay = max(c.scoutAfter, round.through), c.scoutMay-round.tombstones
 	if len(round.stillHeld) > 0 {
-		r.dropDeleted(horizon, round.stillHeld)
+		c.dropDeleted(horizon, round.stillHeld)
 	}
 }
 
-func (r *Replica) dropDeleted(horizon hlc.Timestamp, stillHeld []agreed.Offer) {
-	c := &r.collector
-	r.Counters["graves buried"] += uint64(len(stillHeld))
+func (c *collector) dropDeleted(horizon hlc.Timestamp, stillHeld []agreed.Offer) {
+	c.Counters["graves buried"] += uint64(len(stillHeld))
 	c.drops++
-	r.submitInBackground(collectionWork, r.strongLog, agreed.DropDeleted(horizon, r.regional.Settled(), stillHeld), func(bool) {
+	c.submitInBackground(collectionWork, c.strongLog, agreed.DropDeleted(horizon, c.regional.Settled(), stillHeld), func(bool) {
 		c.drops, c.stalled = c.drops-1, false
 	})
 }
 
 // readDeletions looks at a round of the deletions after a place in their queue.
-func (r *Replica) readDeletions(reader *deletionReader, after, horizon hlc.Timestamp) (round deletionRound) {
-	floor := min(horizon, r.agreed.Floor())
+func (c *collector) readDeletions(reader *deletionReader, after, horizon hlc.Timestamp) (round deletionRound) {
+	floor := min(horizon, c.agreed.Floor())
 	fetching, size := false, 0
-	r.regional.DeletionsAfter(after, func(deletion regional.Deletion) bool {
+	c.regional.DeletionsAfter(after, func(deletion regional.Deletion) bool {
 		if deletion.QueuedAt > floor {
 			round.floorTooLow = deletion.QueuedAt <= horizon
 			return false
 		}
-		most := r.roundSize(horizon.Sub(deletion.QueuedAt), r.TombstoneGrace)
-		if r.regional.CollectionPresses() {
+		most := c.roundSize(horizon.Sub(deletion.QueuedAt), c.TombstoneGrace)
+		if c.regional.CollectionPresses() {
 			most = pressedRound
 		}
-		awaited := reader.agreed.awaits(r.State, r.agreed.Table(), deletion)
-		held := !awaited && r.agreed.HoldsDeleted(deletion.Delta)
-		awaited = awaited || held && reader.regional.awaits(r.State, r.regional.Table(), deletion)
+		awaited := reader.agreed.awaits(c.State, c.agreed.Table(), deletion)
+		held := !awaited && c.agreed.HoldsDeleted(deletion.Delta)
+		awaited = awaited || held && reader.regional.awaits(c.State, c.regional.Table(), deletion)
 		fetching = fetching || awaited
 		if size += max(1, len(deletion.Delta.Parts)); fetching { // the next round will take it
 			return size < roundKeys
@@ -178,13 +177,13 @@ func (r *Replica) readDeletions(reader *deletionReader, after, horizon hlc.Times
 			return size < most
 		}
 		// An outdated tombstone must not reach the agreed state, which would go on from its old tallies.
-		record := r.regional.Record(deletion.Delta.Key)
+		record := c.regional.Record(deletion.Delta.Key)
 		record.LookAheadTo(deletion.Delta.Parts)
 		deletion.Delta.Parts = slices.DeleteFunc(deletion.Delta.Parts, func(tombstone cell.Part) bool {
 			held := record.Cell(tombstone.Name)
 			return !held.Tombstone() || !tombstone.Cell.Includes(held)
 		})
-		if r.agreed.HoldsDeleted(deletion.Delta) {
+		if c.agreed.HoldsDeleted(deletion.Delta) {
 			round.stillHeld = append(round.stillHeld, agreed.Offer{Delta: deletion.Delta, Vector: deletion.Vector})
 		}
 		return size < most

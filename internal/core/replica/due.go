@@ -128,25 +128,25 @@ type roundPace struct {
 func (p *roundPace) allows(now time.Duration) bool { return p.awaited == 0 && now >= p.nextAt }
 
 // restAfter puts off the next round, given how far behind this one was.
-func (r *Replica) restAfter(p *roundPace, round dueRound, behind time.Duration) {
+func (l *shardLogs) restAfter(p *roundPace, round dueRound, behind time.Duration) {
 	const longestRest = time.Second
-	shards := len(r.Cluster.Held(r.Peers.Self()))
+	shards := len(l.Cluster.Held(l.Peers.Self()))
 	rest := round.cost * time.Duration(dueShare*shards) / (1 + max(behind, 0)/hurryAfter)
-	p.nextAt = r.Clock.Elapsed() + min(rest, longestRest)
+	p.nextAt = l.Clock.Elapsed() + min(rest, longestRest)
 }
 
-func (r *Replica) submitRound(p *roundPace, encoded []byte, counter string) {
+func (l *shardLogs) submitRound(p *roundPace, encoded []byte, counter string) {
 	p.awaited++
-	r.regionalLog.Submit(encoded, r.housekeepingDeadline(), func(result consensus.ProposalResult) {
+	l.regionalLog.Submit(encoded, l.housekeepingDeadline(), func(result consensus.ProposalResult) {
 		p.awaited--
-		r.countKeys(result, counter)
+		l.countKeys(result, counter)
 	})
 }
 
-func (r *Replica) countKeys(result consensus.ProposalResult, counter string) {
+func (l *shardLogs) countKeys(result consensus.ProposalResult, counter string) {
 	if result == consensus.Applied {
-		r.Counters[counter] += uint64(r.regional.Outcome().Keys)
+		l.Counters[counter] += uint64(l.regional.Outcome().Keys)
 	} else {
-		r.noteFailure("rounds of expiry", errNoRegionalQuorum)
+		l.noteFailure("rounds of expiry", errNoRegionalQuorum)
 	}
 }

@@ -121,7 +121,7 @@ func (r *Replica) answerQuestion(asker topology.NodeID, asked question) {
 		case asker == r.Peers.Self():
 			r.prober.inquiry.takeAnswer(asker, asked.number, response.Past.Vector)
 		default:
-			r.sendProbing(asker, questionAnswerMessage, asked.number, response.Past.Vector)
+			r.prober.send(asker, questionAnswerMessage, asked.number, response.Past.Vector)
 		}
 	})
 }

@@ -13,13 +13,13 @@ import (
 // every strong outcome, so whatever the agreed state has from before its horizon, and it has no trace of, was deleted.
 
 // publishedThrough returns a time up to which this leader knows that the region shows every strong outcome.
-func (r *Replica) publishedThrough() hlc.Timestamp {
+func (s *sweeper) publishedThrough() hlc.Timestamp {
 	// What the journal has dropped comes in the streams of the regions that had it.
-	if !r.hasRevealed(r.agreed.SweptPast()) {
+	if !s.hasRevealed(s.agreed.SweptPast()) {
 		return 0
 	}
 	through := hlc.Never
-	r.agreed.Journal(max(r.sweeper.checked, r.agreed.SweptBy(r.region)), func(written hlc.Timestamp, _ []byte) bool {
+	s.agreed.Journal(max(s.checked, s.agreed.SweptBy(s.region)), func(written hlc.Timestamp, _ []byte) bool {
 		through = written - 1
 		return false
 	})

@@ -45,7 +45,7 @@ func (r *Replica) serveFresh(c *Call) bool {
 		return false
 	}
 	if r.prober.renewalDue(c.Fresh, r.Clock.Elapsed()) {
-		r.probe()
+		r.prober.probe()
 	}
 	obstacle := r.staleness(c)
 	switch {
@@ -86,7 +86,7 @@ func (r *Replica) staleness(c *Call) *command.Error {
 	if c.Proof == nil {
 		c.Proof = r.prober.oldestFor(c.Request, c.BeganAt, r.Peers.Wall().Add(-r.Clock.Since(c.BeganAt)))
 		if c.Proof == nil {
-			r.probeFor(c.FreshSince(c.BeganAt))
+			r.prober.probeFor(c.FreshSince(c.BeganAt))
 			return errNoProof
 		}
 		r.sweepKey(withProofAsToken(c.Request), c.Deadline)

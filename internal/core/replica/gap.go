@@ -5,7 +5,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/call"
 	"github.com/quayside/tidemark/internal/core/evaluate"
-	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keyed"
@@ -132,7 +131,7 @@ func (r *Replica) agreedHasAllIn(request *command.Request) bool {
 	return r.agreedIsOfThisHistory() && r.regional.FencesFor(r.pastAtStake(request)).Within(r.agreed.Fenced())
 }
 
-func (r *Replica) agreedIsOfThisHistory() bool { return r.strongLog.Proven() || r.wasTrusted }
+func (r *Replica) agreedIsOfThisHistory() bool { return r.strongLog.Proven() || r.aftermath.wasTrusted }
 
 // bridgesGapsAlone reports whether a gap is open while the strong log is out of reach. Whatever a follower cannot answer
 // then depends on the leader's own agreed state, so the lead must not go to a machine that has rebooted, or stay with one.
@@ -181,13 +180,4 @@ func (r *Replica) sweepKey(asked *command.Request, deadline time.Duration) {
 	}
 	request := &command.Request{Level: command.Strong, Command: command.Command{Operation: command.Exists, Key: []byte(key)}}
 	r.publish(&Call{Call: call.Call{Request: request, Deadline: deadline, Done: done}}, []byte("+"))
-}
-
-// saveFences has the strong log checkpoint a new fence while a gap is open. A process that restarts
-// in a cut would otherwise come back without it, since nobody could tell it that the entry was committed.
-func (r *Replica) saveFences() {
-	if _, anyOpen := r.regional.Gaps(); anyOpen && r.strongLog.CaughtUp() && r.agreed.Fenced() != r.savedFences {
-		r.savedFences = r.agreed.Fenced()
-		r.strongLog.Freeze(func(frozen transfer.Frozen) { frozen.View.Close() })
-	}
 }

@@ -19,7 +19,7 @@ import (
 
 func TestARememberedComparisonHidesNoStrongWrite(t *testing.T) {
 	cache, key := table.NewCache(64<<20, table.Secrets{}, nil), []byte("cart")
-	r := &Replica{Host: &Host{Host: &consensus.Host{Clock: new(hlc.Clock)}}}
+	r := &Replica{shardLogs: shardLogs{Host: &Host{Host: &consensus.Host{Clock: new(hlc.Clock)}}}}
 	r.regional, r.agreed = regional.New(r.region, cache, time.Minute), agreed.New(cache, time.Minute)
 	for _, machine := range []consensus.Machine{r.regional, r.agreed} {
 		if err := machine.Restore(disk.Space{Reader: memory.New()}, nil); err != nil {

@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/regional"
-	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
@@ -38,36 +37,23 @@ func (r *Replica) amendments(past hlc.Vector) (amendments []agreed.Amendment) {
 // neither gives an account, nor takes part in a recovery, before it has noted it.
 
 // strongUncleanTerm returns the latest, or zero while this member may be of a history that was given up.
-func (r *Replica) strongUncleanTerm() uint64 {
-	if uncleanTerms := r.strongLog.UncleanTerms(); r.strongLog.CaughtUp() && len(uncleanTerms) > 0 {
+func (l *shardLogs) strongUncleanTerm() uint64 {
+	if uncleanTerms := l.strongLog.UncleanTerms(); l.strongLog.CaughtUp() && len(uncleanTerms) > 0 {
 		return uncleanTerms[0]
 	}
 	return 0
 }
 
-func (r *Replica) mustNoteUncleanTerm() bool {
-	uncleanTerm := r.strongUncleanTerm()
-	return uncleanTerm != 0 && uncleanTerm != r.regional.SeenUncleanTerm()
+func (l *shardLogs) mustNoteUncleanTerm() bool {
+	uncleanTerm := l.strongUncleanTerm()
+	return uncleanTerm != 0 && uncleanTerm != l.regional.SeenUncleanTerm()
 }
 
 // fencesOnceUncleanTermIsNoted holds back the strong log's fences, without which no stream enters a new epoch, until
 // its unclean recovery has been noted.
-func (r *Replica) fencesOnceUncleanTermIsNoted() hlc.Vector {
-	if r.mustNoteUncleanTerm() {
+func (l *shardLogs) fencesOnceUncleanTermIsNoted() hlc.Vector {
+	if l.mustNoteUncleanTerm() {
 		return hlc.Vector{}
 	}
-	return r.agreed.Fenced()
-}
-
-// noteUncleanTerm also has each member checkpoint the unclean recovery. After a power cut the regional log applies
-// nothing until the strong log works.
-func (r *Replica) noteUncleanTerm() {
-	if r.regionalLog.CaughtUp() && r.regional.SeenUncleanTerm() != r.savedUncleanTerm {
-		r.savedUncleanTerm = r.regional.SeenUncleanTerm()
-		r.regionalLog.Freeze(func(frozen transfer.Frozen) { frozen.View.Close() })
-	}
-	if r.regionalLog.Leads() && r.mustNoteUncleanTerm() && !r.notingUncleanTerm {
-		r.notingUncleanTerm = true
-		r.submitInBackground(recoveryWork, r.regionalLog, regional.NoteUncleanTerm(r.strongUncleanTerm()), func(bool) { r.notingUncleanTerm = false })
-	}
+	return l.agreed.Fenced()
 }

@@ -19,13 +19,17 @@ var errExpiring = command.Errorf(command.Behind, "this key is just expiring; ret
 // The leader marks them in rounds, at a pace that leaves the node to its clients. So when very many come due together,
 // most are marked late. Nobody sees that: a read that finds its key overdue has that key marked first.
 type marker struct {
+	*shardLogs
+	listener *listener
+	mayMark  func() bool
+
 	own, others dueReader
 	pace        roundPace
 }
 
 // expiryTime returns the time by which deadlines come due. Timestamps may be ahead of it.
-func (r *Replica) expiryTime() hlc.Timestamp {
-	return r.Clock.Physical()
+func (l *shardLogs) expiryTime() hlc.Timestamp {
+	return l.Clock.Physical()
 }
 
 // mayMark leaves a lone voter to the other regions' marks, since nobody may be shown a write that only one disk has.
@@ -34,37 +38,36 @@ func (r *Replica) mayMark() bool {
 	return r.Serving() && r.fit() && !r.regionalLog.Alone() && r.regionalLog.Room() <= peers.Full
 }
 
-// tickDeadlines runs on every replica, so that each has the keys cached by the time that their marks are applied.
-func (r *Replica) tickDeadlines() {
-	m := &r.marker
-	if !r.mayMark() {
+// tick runs on every replica, so that each has the keys cached by the time that their marks are applied.
+func (m *marker) tick() {
+	if !m.mayMark() {
 		return
 	}
-	now := r.expiryTime()
-	keys := r.regional.Table()
+	now := m.expiryTime()
+	keys := m.regional.Table()
 	deadlines := keys.Deadlines()
 	earliest := min(deadlines.Own.Earliest(), deadlines.Others.Earliest())
 	if earliest > now.Add(2*peers.RestingBeat) {
 		return
 	}
-	r.Peers.Work() // a node that rests has too few ticks
-	m.own.fetchAhead(r.State, deadlines.Own, now.Add(fetchLead), keys)
-	m.others.fetchAhead(r.State, deadlines.Others, now.Add(fetchLead), keys)
-	if !r.regionalLog.Leads() || !m.pace.allows(r.Clock.Elapsed()) {
+	m.Peers.Work() // a node that rests has too few ticks
+	m.own.fetchAhead(m.State, deadlines.Own, now.Add(fetchLead), keys)
+	m.others.fetchAhead(m.State, deadlines.Others, now.Add(fetchLead), keys)
+	if !m.regionalLog.Leads() || !m.pace.allows(m.Clock.Elapsed()) {
 		return
 	}
 	// Each region begins with its own third, so three that are behind do not all mark the same keys.
 	var round dueRound
-	if r.inBacklog() {
-		round.waits = func(key []byte) bool { return !keys.Cached(key) || r.awaitsBacklog(r.regional.Record(key)) }
+	if m.listener.inBacklog() {
+		round.waits = func(key []byte) bool { return !keys.Cached(key) || m.listener.awaitsBacklog(m.regional.Record(key)) }
 	}
-	now = r.markTime()
+	now = m.listener.markTime()
 	m.own.gather(&round, now, keys)
 	m.others.gather(&round, now, keys)
 	if len(round.keys) > 0 {
-		r.submitRound(&m.pace, regional.Lapse(now, round.keys...), "keys expired")
+		m.submitRound(&m.pace, regional.Lapse(now, round.keys...), "keys expired")
 	}
-	r.restAfter(&m.pace, round, now.Sub(earliest))
+	m.restAfter(&m.pace, round, now.Sub(earliest))
 }
 
 // awaitDeadline has a strong write sent again once a deadline has come.

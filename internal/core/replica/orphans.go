@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
-	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -25,112 +24,88 @@ import (
 var errOrphansAwaited = command.Errorf(command.NoQuorum,
 	"the strong log may have lost entries, and a strong request must wait until every region has sent what it holds; retry, or run tidemark status")
 
-// mayLackStrongOrphan reports whether a strong request could overtake a write that the strong log has lost, and that survives in
+// orphanSearch looks for such writes among those that have arrived here and do not show yet.
+type orphanSearch struct {
+	*shardLogs
+	// siftedIn is the strong log's DoubtedIn, as of which hidden writes were found not to be lost.
+	siftedIn uint64
+}
+
+// mayLack reports whether a strong request could overtake a write that the strong log has lost, and that survives in
 // a stream which this region has yet to reveal. Its offer would not bring that write, and so would not mark the key.
-func (r *Replica) mayLackStrongOrphan(key []byte, theirs *table.Record) bool {
-	if uncleanTerm, _ := r.agreed.Accounts(); uncleanTerm == 0 {
+func (o *orphanSearch) mayLack(key []byte, theirs *table.Record) bool {
+	if uncleanTerm, _ := o.agreed.Accounts(); uncleanTerm == 0 {
 		return false
 	}
-	r.forgetOutdatedSifting()
-	isLost := func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) }
-	others := r.region.Others()
-	return len(r.unaccounted()) > 0 || slices.ContainsFunc(others[:], func(origin hlc.Region) bool {
-		return r.regional.MayHide(origin, r.accounted()[origin], key, isLost)
+	o.forgetOutdatedSifting()
+	isLost := func(hidden cell.Delta) bool { return o.agreed.HasLost(theirs, hidden) }
+	others := o.region.Others()
+	return len(o.unaccounted()) > 0 || slices.ContainsFunc(others[:], func(origin hlc.Region) bool {
+		return o.regional.MayHide(origin, o.accounted()[origin], key, isLost)
 	})
 }
 
-// searchHidden does ahead of any request what would be too much for one: it finds which of the hidden writes are lost.
-func (r *Replica) searchHidden() {
-	r.forgetOutdatedSifting()
-	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)
-	if r.strongLog.CaughtUp() {
-		r.regional.SiftHidden(r.accounted(), func(hidden cell.Delta) bool { return r.agreed.HasLost(r.agreed.Record(hidden.Key), hidden) })
+// tick does ahead of any request what would be too much for one: it finds which of the hidden writes are lost.
+func (o *orphanSearch) tick() {
+	o.forgetOutdatedSifting()
+	o.regional.IndexHidden(o.accounted(), agreed.HasStrongWrite)
+	if o.strongLog.CaughtUp() {
+		o.regional.SiftHidden(o.accounted(), func(hidden cell.Delta) bool { return o.agreed.HasLost(o.agreed.Record(hidden.Key), hidden) })
 	}
 }
 
 // forgetOutdatedSifting frees the indexes if the strong log may have lost a write that it was seen to have.
-func (r *Replica) forgetOutdatedSifting() {
-	if r.siftedIn != r.agreed.DoubtedIn() {
-		r.siftedIn = r.agreed.DoubtedIn()
-		r.regional.IndexHidden(hlc.Vector{}, nil)
+func (o *orphanSearch) forgetOutdatedSifting() {
+	if o.siftedIn != o.agreed.DoubtedIn() {
+		o.siftedIn = o.agreed.DoubtedIn()
+		o.regional.IndexHidden(hlc.Vector{}, nil)
 	}
 }
 
 // unsearched returns the regions that have sent all that they accounted for, but of whose writes
 // too many are hidden here for a lost one to be ruled out, on any key.
-func (r *Replica) unsearched() (origins []hlc.Region) {
-	for _, origin := range r.region.Others() {
-		if !r.awaitsAccount(origin) && r.regional.MayHideAnyKey(origin, r.accounted()[origin]) {
+func (o *orphanSearch) unsearched() (origins []hlc.Region) {
+	for _, origin := range o.region.Others() {
+		if !o.awaitsAccount(origin) && o.regional.MayHideAnyKey(origin, o.accounted()[origin]) {
 			origins = append(origins, origin)
 		}
 	}
 	return origins
 }
 
-// trustUncleanRecovery tells the strong log of an operator's word for this machine's disk, if that came too late for
-// the unclean recovery.
-func (r *Replica) trustUncleanRecovery() {
-	life := r.strongLog.Life()
-	if r.trustingUncleanRecovery || !r.strongLog.Trusted() || !r.strongLog.CaughtUp() || !r.agreed.AwaitsTrust(life) {
-		return
-	}
-	r.trustingUncleanRecovery = true
-	r.submitInBackground(recoveryWork, r.strongLog, agreed.Trust(life), func(bool) { r.trustingUncleanRecovery = false })
-}
-
 // accounted returns how far the accounts of each region's stream go.
-func (r *Replica) accounted() (through hlc.Vector) {
-	uncleanTerm, accounts := r.agreed.Accounts()
+func (l *shardLogs) accounted() (through hlc.Vector) {
+	uncleanTerm, accounts := l.agreed.Accounts()
 	if uncleanTerm == 0 {
 		return through
 	}
 	for origin := range hlc.Region(hlc.Regions) {
-		said := r.agreed.Secondhand(origin)
+		said := l.agreed.Secondhand(origin)
 		through[origin] = max(accounts[origin].Through, said[0].Through, said[1].Through, said[2].Through)
 	}
 	return through
 }
 
 // unaccounted returns the regions whose streams may yet bring this replica a write that the strong log has lost.
-func (r *Replica) unaccounted() (origins []hlc.Region) {
+func (l *shardLogs) unaccounted() (origins []hlc.Region) {
 	for origin := range hlc.Region(hlc.Regions) {
-		if r.awaitsAccount(origin) {
+		if l.awaitsAccount(origin) {
 			origins = append(origins, origin)
 		}
 	}
 	return origins
 }
 
-func (r *Replica) awaitsAccount(origin hlc.Region) bool {
+func (l *shardLogs) awaitsAccount(origin hlc.Region) bool {
 	others := origin.Others()
-	return r.awaitsFirsthand(origin) && slices.ContainsFunc(others[:], func(holder hlc.Region) bool {
-		said := r.agreed.Secondhand(origin)[holder]
-		return !said.Given || !r.regional.HasPassed(origin, said.Epoch, said.Through)
+	return l.awaitsFirsthand(origin) && slices.ContainsFunc(others[:], func(holder hlc.Region) bool {
+		said := l.agreed.Secondhand(origin)[holder]
+		return !said.Given || !l.regional.HasPassed(origin, said.Epoch, said.Through)
 	})
 }
 
-func (r *Replica) awaitsFirsthand(origin hlc.Region) bool {
-	uncleanTerm, accounts := r.agreed.Accounts()
+func (l *shardLogs) awaitsFirsthand(origin hlc.Region) bool {
+	uncleanTerm, accounts := l.agreed.Accounts()
 	account := accounts[origin]
-	return uncleanTerm != 0 && (account == agreed.Account{} || !r.regional.HasPassed(origin, account.Epoch, account.Through))
-}
-
-// giveAccount is for the leader of a region that serves. It gives another if the region has since lost the epoch that the last one named.
-//
-// It first commits an entry, since a leader that has been deposed would not know of the latest publications.
-func (r *Replica) giveAccount() {
-	if r.accounting || r.mustNoteUncleanTerm() || !r.awaitsFirsthand(r.region) {
-		return
-	}
-	r.accounting = true
-	uncleanTerm, _ := r.agreed.Accounts()
-	r.submitInBackground(recoveryWork, r.regionalLog, regional.Cover(0, hlc.Vector{}), func(applied bool) {
-		if r.accounting = applied && r.Serving(); !r.accounting {
-			return
-		}
-		// Every region's copy of the stream reaches both of these times, even if nothing more is written.
-		epoch := r.regional.Position(r.region).Epoch
-		account := agreed.Account{Epoch: epoch, Through: max(epoch, r.regional.LastWrite(r.region))}
-		r.submitInBackground(recoveryWork, r.strongLog, agreed.GiveAccount(uncleanTerm, r.region, account), func(bool) { r.accounting = false })
-	})
+	return uncleanTerm != 0 && (account == agreed.Account{} || !l.regional.HasPassed(origin, account.Epoch, account.Through))
 }

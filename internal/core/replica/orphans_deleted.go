@@ -21,27 +21,27 @@ type deletionSearch struct {
 }
 
 // searchDeletions takes a round of the search, and reports whether that has ended. Gaps is how many have been opened.
-func (r *Replica) searchDeletions(gaps uint64) bool {
-	s := &r.collector.search
-	if s.doubtedIn != r.agreed.DoubtedIn() || s.gaps != gaps {
-		*s = deletionSearch{doubtedIn: r.agreed.DoubtedIn(), gaps: gaps}
+func (c *collector) searchDeletions(gaps uint64) bool {
+	s := &c.search
+	if s.doubtedIn != c.agreed.DoubtedIn() || s.gaps != gaps {
+		*s = deletionSearch{doubtedIn: c.agreed.DoubtedIn(), gaps: gaps}
 	}
-	if s.done || !r.agreed.MarksOrphans() {
+	if s.done || !c.agreed.MarksOrphans() {
 		return true
 	}
-	if r.reclaimer.pace.awaited > 0 || r.unvetted() || len(r.unaccounted()) > 0 || !r.hasRevealed(r.accounted()) {
+	if c.reclaimer.pace.awaited > 0 || c.unvetted() || len(c.unaccounted()) > 0 || !c.hasRevealed(c.accounted()) {
 		return false
 	}
 	var lost [][]byte
-	keys, tombstones, waiting := r.agreed.Table(), 0, 0
+	keys, tombstones, waiting := c.agreed.Table(), 0, 0
 	hasRoom := func() bool { return tombstones < mostScouted && waiting < roundKeys }
-	r.regional.DeletionsAfter(s.checked, func(deletion regional.Deletion) bool {
+	c.regional.DeletionsAfter(s.checked, func(deletion regional.Deletion) bool {
 		tombstones += max(1, len(deletion.Delta.Parts))
 		switch key := deletion.Delta.Key; {
 		case !agreed.HasStrongWrite(deletion.Delta):
-		case s.awaits(r.State, keys, deletion):
+		case s.awaits(c.State, keys, deletion):
 			waiting++
-		case r.agreed.HasLost(r.agreed.Record(key), deletion.Delta):
+		case c.agreed.HasLost(c.agreed.Record(key), deletion.Delta):
 			lost = append(lost, bytes.Clone(key))
 			waiting++
 		}
@@ -51,10 +51,10 @@ func (r *Replica) searchDeletions(gaps uint64) bool {
 		return hasRoom()
 	})
 	for _, key := range lost {
-		r.readStrongly(key)
+		c.reclaimer.readStrongly(key)
 	}
 	if s.done = waiting == 0 && hasRoom(); !s.done {
-		r.Peers.Work()
+		c.Peers.Work()
 	}
 	return s.done
 }

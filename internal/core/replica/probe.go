@@ -72,6 +72,11 @@ type openProbe struct {
 
 // prober is a replica's probes and proofs, each oldest first.
 type prober struct {
+	*shardLogs
+	server
+	// onProof has the calls that wait looked at again.
+	onProof func()
+
 	open   []openProbe
 	proofs []*proof
 	// answerers has, for each region, the replica that was first to answer the latest probe, or nothing.
@@ -101,16 +106,16 @@ func (p *prober) oldestFor(request *command.Request, arrivedBy time.Duration, wa
 }
 
 // probeFor sees that a probe is on its way that was sent at or after a time.
-func (r *Replica) probeFor(since time.Duration) {
-	probedAt := time.Duration(r.prober.probedAt.Load())
-	if len(r.prober.open) == 0 || probedAt < since || r.Clock.Since(probedAt) >= reprobeAfter {
-		r.probe()
+func (p *prober) probeFor(since time.Duration) {
+	probedAt := time.Duration(p.probedAt.Load())
+	if len(p.open) == 0 || probedAt < since || p.Clock.Since(probedAt) >= reprobeAfter {
+		p.probe()
 	}
 }
 
 // probe sends one, unless it is too soon after the last.
-func (r *Replica) probe() {
-	p, now := &r.prober, r.Clock.Elapsed()
+func (p *prober) probe() {
+	now := p.Clock.Elapsed()
 	for len(p.open) > 0 && now-p.open[0].askedAt > probeLife {
 		p.open = p.open[1:]
 	}
@@ -120,32 +125,31 @@ func (r *Replica) probe() {
 			return
 		}
 	}
-	number := r.Random.Uint64()
-	p.open = append(p.open, openProbe{proof: proof{askedAt: now, wall: r.Peers.Wall()}, number: number})
+	number := p.Random.Uint64()
+	p.open = append(p.open, openProbe{proof: proof{askedAt: now, wall: p.Peers.Wall()}, number: number})
 	p.probedAt.Store(int64(now))
-	r.Counters["probes for fresh reads"]++
-	for _, other := range r.region.Others() {
-		for _, target := range r.probeTargets(other) {
-			r.sendProbing(target, probeMessage, number, hlc.Vector{})
+	p.Counters["probes for fresh reads"]++
+	for _, other := range p.region.Others() {
+		for _, target := range p.targets(other) {
+			p.send(target, probeMessage, number, hlc.Vector{})
 		}
 	}
-	r.answerProbe(r.Peers.Self(), number)
+	p.answer(p.Peers.Self(), number)
 }
 
-// probeTargets returns the replica of a region that answered last, or all of them if its answer is in doubt.
-func (r *Replica) probeTargets(region hlc.Region) []topology.NodeID {
-	p := &r.prober
+// targets returns the replica of a region that answered last, or all of them if its answer is in doubt.
+func (p *prober) targets(region hlc.Region) []topology.NodeID {
 	last := p.answerers[region]
 	unanswered := slices.IndexFunc(p.open, func(open openProbe) bool { return !open.answered.Has(region) })
-	waited := r.Clock.Since(p.open[unanswered].askedAt)
-	if len(last) > 0 && r.Peers.Health(last[0]) != peers.Unwell && waited < r.Peers.RoundTrip(last[0])+reprobeAfter/2 {
+	waited := p.Clock.Since(p.open[unanswered].askedAt)
+	if len(last) > 0 && p.Peers.Health(last[0]) != peers.Unwell && waited < p.Peers.RoundTrip(last[0])+reprobeAfter/2 {
 		return last
 	}
-	return r.Cluster.HoldersIn(r.shard, region)
+	return p.Cluster.HoldersIn(p.shard, region)
 }
 
-func (r *Replica) sendProbing(to topology.NodeID, kind byte, number uint64, shown hlc.Vector) {
-	r.Peers.Send(to, peers.Address{Channel: peers.Probes, Shard: r.shard}, func(w *wire.Writer) {
+func (p *prober) send(to topology.NodeID, kind byte, number uint64, shown hlc.Vector) {
+	p.Peers.Send(to, peers.Address{Channel: peers.Probes, Shard: p.shard}, func(w *wire.Writer) {
 		w.Byte(kind)
 		w.Fixed(number)
 		w.Vector(shown)
@@ -165,9 +169,9 @@ func (r *Replica) receiveProbing(from topology.NodeID, body []byte) error {
 	case reader.Err() != nil:
 		return reader.Err()
 	case kind == probeMessage:
-		r.answerProbe(from, number)
+		r.prober.answer(from, number)
 	case kind == probeAnswerMessage:
-		r.takeProbeAnswer(from, number, shown)
+		r.prober.takeAnswer(from, number, shown)
 	case kind == questionMessage:
 		r.answerQuestion(from, asked)
 	case kind == questionAnswerMessage:
@@ -178,34 +182,34 @@ func (r *Replica) receiveProbing(from topology.NodeID, body []byte) error {
 	return nil
 }
 
-// answerProbe stays silent if this replica cannot speak for its region. The asker then tries the others.
-func (r *Replica) answerProbe(asker topology.NodeID, number uint64) {
-	if !r.regionalLog.CaughtUp() {
+// answer stays silent if this replica cannot speak for its region. The asker then tries the others.
+func (p *prober) answer(asker topology.NodeID, number uint64) {
+	if !p.regionalLog.CaughtUp() {
 		return
 	}
-	r.regionalLog.ReadNow(r.Clock.Elapsed()+probeLife, func(ok bool) {
+	p.regionalLog.ReadNow(p.Clock.Elapsed()+probeLife, func(ok bool) {
 		// A region that is not serving may have yet to take back writes that it acknowledged.
-		if ok && r.Serving() {
-			r.giveProbeAnswer(asker, number)
+		if ok && p.Serving() {
+			p.giveAnswer(asker, number)
 		}
 	})
 }
 
-func (r *Replica) giveProbeAnswer(asker topology.NodeID, number uint64) {
-	shown := r.regional.Visible()
+func (p *prober) giveAnswer(asker topology.NodeID, number uint64) {
+	shown := p.regional.Visible()
 	// A recovery may have destroyed the publication of a strong write. The new epoch lies beyond the gap that
 	// this left, so a proof that names it is covered only once its key has been checked against the strong log.
-	shown[r.region] = max(shown[r.region], r.regional.Position(r.region).Epoch)
-	if asker == r.Peers.Self() {
-		r.takeProbeAnswer(asker, number, shown)
+	shown[p.region] = max(shown[p.region], p.regional.Position(p.region).Epoch)
+	if asker == p.Peers.Self() {
+		p.takeAnswer(asker, number, shown)
 	} else {
-		r.sendProbing(asker, probeAnswerMessage, number, shown)
+		p.send(asker, probeAnswerMessage, number, shown)
 	}
 }
 
-// takeProbeAnswer counts an answer for the earlier probes too, since it was given after all of those were sent.
-func (r *Replica) takeProbeAnswer(from topology.NodeID, number uint64, shown hlc.Vector) {
-	p, region := &r.prober, r.Cluster.Nodes[from].Region
+// takeAnswer counts an answer for the earlier probes too, since it was given after all of those were sent.
+func (p *prober) takeAnswer(from topology.NodeID, number uint64, shown hlc.Vector) {
+	region := p.Cluster.Nodes[from].Region
 	last := slices.IndexFunc(p.open, func(open openProbe) bool { return open.number == number })
 	for index := range last + 1 {
 		if open := &p.open[index]; !open.answered.Has(region) {
@@ -218,18 +222,17 @@ func (r *Replica) takeProbeAnswer(from topology.NodeID, number uint64, shown hlc
 		whole := p.open[0].proof
 		p.open = p.open[1:]
 		p.proofs = append(p.proofs, &whole)
-		r.fetches++ // so that the calls which wait are looked at again
+		p.onProof()
 	}
-	r.pruneProofs()
+	p.pruneProofs()
 }
 
 // pruneProofs drops those that are older than one whose writes all show.
-func (r *Replica) pruneProofs() {
-	p := &r.prober
+func (p *prober) pruneProofs() {
 	if len(p.proofs) == 0 {
 		return
 	}
-	for len(p.proofs) > 1 && r.regional.Passed(p.proofs[1].vector) {
+	for len(p.proofs) > 1 && p.regional.Passed(p.proofs[1].vector) {
 		p.proofs = p.proofs[1:]
 	}
 	// The oldest may be the only one that is covered, and the latest are those that reads wait for.

@@ -5,19 +5,24 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 )
 
-// dropRedo ends, in rounds, a redo that a log of version.Fourth has begun. It is for a leader.
-func (r *Replica) dropRedo() {
-	if !r.regional.Redoing() {
+// redoDropper ends, in rounds, a redo that a log of version.Fourth has begun. It runs on the regional leader.
+type redoDropper struct {
+	*shardLogs
+	pace roundPace
+}
+
+func (d *redoDropper) tick() {
+	if !d.regional.Redoing() {
 		return
 	}
-	r.Peers.Work()
-	for _, origin := range r.region.Others() {
-		r.Frontier.Want(origin, r.regional.Position(r.region).Epoch)
+	d.Peers.Work()
+	for _, origin := range d.region.Others() {
+		d.Frontier.Want(origin, d.regional.Position(d.region).Epoch)
 	}
-	if !r.regional.MayRedo() || r.unvetted() || !r.redoPace.allows(r.Clock.Elapsed()) {
+	if !d.regional.MayRedo() || d.unvetted() || !d.pace.allows(d.Clock.Elapsed()) {
 		return
 	}
-	r.redoPace.awaited++
-	r.restAfter(&r.redoPace, dueRound{cost: evaluate.MergeCost(regional.RedoRound, 0)}, 0)
-	r.submitInBackground(recoveryWork, r.regionalLog, r.regional.DropRedo(), func(bool) { r.redoPace.awaited-- })
+	d.pace.awaited++
+	d.restAfter(&d.pace, dueRound{cost: evaluate.MergeCost(regional.RedoRound, 0)}, 0)
+	d.submitInBackground(recoveryWork, d.regionalLog, d.regional.DropRedo(), func(bool) { d.pace.awaited-- })
 }

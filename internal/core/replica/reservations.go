@@ -33,6 +33,9 @@ const (
 
 // lapser names the reservations that are due, so that they are released or forgotten though no client asks.
 type lapser struct {
+	*shardLogs
+	server
+
 	// The book's time stands still between entries. It was first seen to be bookTime at seenAt.
 	bookTime hlc.Timestamp
 	seenAt   time.Duration
@@ -44,45 +47,45 @@ type lapser struct {
 	stuckAt time.Duration
 }
 
-func (r *Replica) tickReservations() {
-	book := r.agreed.Reservations()
+// tick is given when this member last proposed an entry to the strong log.
+func (l *lapser) tick(proposedAt time.Duration) {
+	book := l.agreed.Reservations()
 	held, kept := book.Counts()
 	if held == 0 && kept == 0 {
 		return
 	}
-	l := &r.lapser
 	if book.Now() != l.bookTime {
 		l.bookTime = book.Now()
-		l.seenAt = r.Clock.Elapsed()
+		l.seenAt = l.Clock.Elapsed()
 	}
 	// What a leader has not put in the log when it fails can only be estimated from wall clocks.
-	if held > 0 && r.strongLog.Leads() && r.Clock.Since(r.strongProposed.at) >= reservationTickInterval {
-		r.strongLog.Nudge()
+	if held > 0 && l.strongLog.Leads() && l.Clock.Since(proposedAt) >= reservationTickInterval {
+		l.strongLog.Nudge()
 	}
-	leader := r.strongLog.Leader()
-	if !r.regionalLog.Leads() || !r.Serving() || !r.strongLog.Current() || leader == topology.Nobody {
+	leader := l.strongLog.Leader()
+	if !l.regionalLog.Leads() || !l.Serving() || !l.strongLog.Current() || leader == topology.Nobody {
 		return
 	}
-	book.ReadAhead(r.State)
-	if l.calls > 0 || r.Clock.Since(l.startedAt) < lapseInterval {
+	book.ReadAhead(l.State)
+	if l.calls > 0 || l.Clock.Since(l.startedAt) < lapseInterval {
 		return
 	}
-	l.startedAt = r.Clock.Elapsed()
-	passed := r.Clock.Since(l.seenAt)
-	if r.Cluster.Nodes[leader].Region != r.region {
+	l.startedAt = l.Clock.Elapsed()
+	passed := l.Clock.Since(l.seenAt)
+	if l.Cluster.Nodes[leader].Region != l.region {
 		passed -= lapseHeadStart
 	}
-	for _, request := range r.dueReservations(passed) {
-		r.lapse(request)
+	for _, request := range l.dueReservations(passed) {
+		l.lapse(request)
 	}
 }
 
 // dueReservations returns the writes of one round.
-func (r *Replica) dueReservations(passed time.Duration) (requests []*command.Request) {
+func (l *lapser) dueReservations(passed time.Duration) (requests []*command.Request) {
 	open := map[string]*command.Request{}
 	rows := 0
 	size := 0
-	l, book := &r.lapser, r.agreed.Reservations()
+	book := l.agreed.Reservations()
 	isStuck := func(key []byte) bool { return l.stuck[string(key)] }
 	visitedAll := book.VisitDue(passed, isStuck, func(key, id []byte) bool {
 		request := open[string(key)]
@@ -97,7 +100,7 @@ func (r *Replica) dueReservations(passed time.Duration) (requests []*command.Req
 		size += len(key) + len(id)
 		return len(requests) < lapseKeys && rows < lapseRows && size < lapseBytes
 	})
-	if visitedAll && l.stuck != nil && r.Clock.Since(l.stuckAt) >= lapseRetryInterval {
+	if visitedAll && l.stuck != nil && l.Clock.Since(l.stuckAt) >= lapseRetryInterval {
 		l.stuck = nil
 		book.Rewind()
 	} else if len(l.stuck) > mostStuckKeys {
@@ -107,27 +110,27 @@ func (r *Replica) dueReservations(passed time.Duration) (requests []*command.Req
 }
 
 // lapse makes one attempt. Whatever that leaves is still due in a later round.
-func (r *Replica) lapse(request *command.Request) {
-	r.lapser.calls++
+func (l *lapser) lapse(request *command.Request) {
+	l.calls++
 	c := &Call{
-		Call:    call.Call{Request: request, Deadline: r.housekeepingDeadline()},
-		BeganAt: r.Clock.Elapsed(),
+		Call:    call.Call{Request: request, Deadline: l.housekeepingDeadline()},
+		BeganAt: l.Clock.Elapsed(),
 		Reroute: func(c *Call, reason *command.Error) { c.Fail(reason) },
 	}
 	c.Done = func(response command.Response) {
 		c.Answered = true
-		r.lapser.calls--
+		l.calls--
 		if response.Error == nil {
-			r.Counters["reservations found due"] += uint64(len(request.Arguments))
+			l.Counters["reservations found due"] += uint64(len(request.Arguments))
 			return
 		}
-		if r.lapser.stuck == nil {
-			r.lapser.stuck, r.lapser.stuckAt = map[string]bool{}, r.Clock.Elapsed()
+		if l.stuck == nil {
+			l.stuck, l.stuckAt = map[string]bool{}, l.Clock.Elapsed()
 		}
-		r.lapser.stuck[string(request.Key)] = true
-		r.noteFailure("releases of reservations", response.Error)
+		l.stuck[string(request.Key)] = true
+		l.noteFailure("releases of reservations", response.Error)
 	}
-	if !r.Serve(c) {
+	if !l.Serve(c) {
 		c.Fail(errRepairing)
 	}
 }

@@ -28,6 +28,14 @@ const droppedPatience = 5 * time.Second
 //  3. Wait for what the journal has dropped, which is in the past of the regions that said they had it.
 //     If all of those may have lost it since, or that past does not come, publish all that the agreed table has and the region lacks instead.
 type resweeper struct {
+	*shardLogs
+	server
+	publisher
+	resweepProgress
+}
+
+// resweepProgress holds for one term of the regional log, and until another gap opens.
+type resweepProgress struct {
 	term uint64
 	busy bool
 	// gaps is how many had been opened at the fence, and through is the journal's end as of the fence.
@@ -42,58 +50,56 @@ type resweeper struct {
 	table    tableSweep
 }
 
-func (r *Replica) resweep() {
-	s := &r.resweeper
-	opened, anyOpen := r.regional.Gaps()
+func (s *resweeper) tick() {
+	opened, anyOpen := s.regional.Gaps()
 	if s.busy || !anyOpen {
 		return
 	}
 	switch {
-	case s.term != r.regionalLog.Term() || s.gaps != opened:
-		r.fenceStrongLog(opened)
-	case !r.Serving():
+	case s.term != s.regionalLog.Term() || s.gaps != opened:
+		s.fenceStrongLog(opened)
+	case !s.Serving():
 	case !s.published:
-		r.republish()
+		s.republish()
 	case s.orphaned:
-		r.republishTable()
-	case r.Frontier.Await(s.dropped) && r.Received(s.dropped):
+		s.republishTable()
+	case s.Frontier.Await(s.dropped) && s.Received(s.dropped):
 		s.busy = true
-		r.submitInBackground(sweepWork, r.regionalLog, regional.CloseGaps(s.gaps, s.dropped), func(bool) { s.busy = false })
-	case r.Clock.Since(s.publishedAt) > droppedPatience:
-		r.republishTable()
+		s.submitInBackground(sweepWork, s.regionalLog, regional.CloseGaps(s.gaps, s.dropped), func(bool) { s.busy = false })
+	case s.Clock.Since(s.publishedAt) > droppedPatience:
+		s.republishTable()
 	}
 }
 
-func (r *Replica) fenceStrongLog(gaps uint64) {
-	s, term := &r.resweeper, r.regionalLog.Term()
+func (s *resweeper) fenceStrongLog(gaps uint64) {
+	term := s.regionalLog.Term()
 	// In a cut, the entry by which any region put these fences there must do.
-	if !r.majorityHeardWithin(refuseAfter) && r.regional.Fenced().Within(r.agreed.Fenced()) {
-		*s = resweeper{term: term, gaps: gaps, through: r.agreed.Clock()}
+	if !s.majorityHeardWithin(refuseAfter) && s.regional.Fenced().Within(s.agreed.Fenced()) {
+		s.resweepProgress = resweepProgress{term: term, gaps: gaps, through: s.agreed.Clock()}
 		return
 	}
 	s.busy = true
-	deadline := r.Clock.Elapsed() + fenceTimeout
-	r.strongLog.Submit(agreed.Fence(r.regional.Fenced()), deadline, func(result consensus.ProposalResult) {
+	deadline := s.Clock.Elapsed() + fenceTimeout
+	s.strongLog.Submit(agreed.Fence(s.regional.Fenced()), deadline, func(result consensus.ProposalResult) {
 		s.busy = false
 		if result == consensus.Applied {
-			*s = resweeper{term: term, gaps: gaps, through: r.agreed.Clock()}
+			s.resweepProgress = resweepProgress{term: term, gaps: gaps, through: s.agreed.Clock()}
 		} else {
-			r.noteFailure(sweepWork, errNoStrongQuorum)
+			s.noteFailure(sweepWork, errNoStrongQuorum)
 		}
 	})
 }
 
 // republish starts from the head of the journal, since this region's own mark there may be from a lost history.
-func (r *Replica) republish() {
-	s := &r.resweeper
-	keys, through := r.journalRound(s.checked, s.through, s.through)
+func (s *resweeper) republish() {
+	keys, through := s.journalRound(s.checked, s.through, s.through)
 	if len(keys) == 0 {
-		s.published, s.dropped, s.orphaned = true, r.agreed.SweptPast(), !r.agreed.Vouched(r.regional.Whole())
-		s.publishedAt = r.Clock.Elapsed()
+		s.published, s.dropped, s.orphaned = true, s.agreed.SweptPast(), !s.agreed.Vouched(s.regional.Whole())
+		s.publishedAt = s.Clock.Elapsed()
 		return
 	}
 	s.busy = true
-	r.publishAll(keys, command.Strong, func(ok bool) {
+	s.publishAll(keys, command.Strong, func(ok bool) {
 		s.busy = false
 		if ok {
 			s.checked = through

@@ -25,28 +25,26 @@ type tableSweep struct {
 	lacking [][]byte
 }
 
-func (r *Replica) republishTable() {
-	s := &r.resweeper
+func (s *resweeper) republishTable() {
 	switch {
 	case !s.table.saved:
-		r.saveBothTables()
+		s.saveBothTables()
 	case len(s.table.lacking) > 0:
-		r.publishLacking()
+		s.publishLacking()
 	case !s.table.ended:
-		r.compareTables()
+		s.compareTables()
 	default:
 		s.orphaned = false
 		s.dropped = hlc.Vector{}
 	}
 }
 
-func (r *Replica) saveBothTables() {
-	s := &r.resweeper
+func (s *resweeper) saveBothTables() {
 	s.busy = true
-	r.Counters["sweeps of a whole table"]++
-	r.strongLog.Freeze(func(agreed transfer.Frozen) {
+	s.Counters["sweeps of a whole table"]++
+	s.strongLog.Freeze(func(agreed transfer.Frozen) {
 		agreed.View.Close()
-		r.regionalLog.Freeze(func(regional transfer.Frozen) {
+		s.regionalLog.Freeze(func(regional transfer.Frozen) {
 			regional.View.Close()
 			s.busy = false
 			s.table.saved = true
@@ -54,17 +52,16 @@ func (r *Replica) saveBothTables() {
 	})
 }
 
-func (r *Replica) compareTables() {
-	s := &r.resweeper
+func (s *resweeper) compareTables() {
 	s.busy = true
-	view := r.State.Freeze()
-	checkpoint := r.regionalLog.CheckpointIn(view)
-	theirs := table.Stored{Space: disk.Space{Reader: view, Prefix: r.agreed.Table().Stored().Prefix}}
+	view := s.State.Freeze()
+	checkpoint := s.regionalLog.CheckpointIn(view)
+	theirs := table.Stored{Space: disk.Space{Reader: view, Prefix: s.agreed.Table().Stored().Prefix}}
 	from := s.table.place
 	var lacking [][]byte
 	var next string
-	compare := func() { lacking, next = keysBeyond(theirs, r.regional.ImageOf(checkpoint()).Stored, from) }
-	disk.ScanLater(r.State, compare, func() {
+	compare := func() { lacking, next = keysBeyond(theirs, s.regional.ImageOf(checkpoint()).Stored, from) }
+	disk.ScanLater(s.State, compare, func() {
 		view.Close()
 		s.busy = false
 		s.table = tableSweep{saved: true, place: next, ended: next == "", lacking: lacking}
@@ -91,14 +88,13 @@ func keysBeyond(theirs, ours table.Stored, from string) (keys [][]byte, next str
 }
 
 // publishLacking takes a round's worth of the keys that a step has found.
-func (r *Replica) publishLacking() {
-	s := &r.resweeper
+func (s *resweeper) publishLacking() {
 	count := 0
 	for effort := 0; count < min(len(s.table.lacking), roundKeys) && effort < table.EntryEffort; count++ {
-		effort += r.effortToCompare(s.table.lacking[count])
+		effort += s.effortToCompare(s.table.lacking[count])
 	}
 	s.busy = true
-	r.publishAll(s.table.lacking[:count], command.Strong, func(ok bool) {
+	s.publishAll(s.table.lacking[:count], command.Strong, func(ok bool) {
 		s.busy = false
 		if ok {
 			s.table.lacking = s.table.lacking[count:]

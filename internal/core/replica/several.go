@@ -74,7 +74,7 @@ func (r *Replica) priceOthers(c *Call) (cost time.Duration, copiedBytes int, who
 	steps := c.Steps()
 	for _, key := range c.otherKeys {
 		ours, theirs := r.regional.Record(key), r.agreed.Record(key)
-		if r.mayLackStrongOrphan(key, theirs) {
+		if r.orphans.mayLack(key, theirs) {
 			return 0, 0, false
 		}
 		cost += 2 * (evaluate.ScanCost(ours) + evaluate.ScanCost(theirs))

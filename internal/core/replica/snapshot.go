@@ -46,14 +46,14 @@ func (r *Replica) answerStep(share share, request *command.Request, record *tabl
 // The two cannot be joined, since a write can be within their join and within neither.
 func (r *Replica) coveredBeside(token hlc.Vector) hlc.Vector {
 	covered := r.regional.Covered(r.lease.Close(r.Clock.Now()))
-	if token.Within(covered) && r.answersFor(covered) {
+	if token.Within(covered) && r.standing.answersFor(covered) {
 		return covered
 	}
 	return token
 }
 
 func (r *Replica) readPinned(share share, request *command.Request, current *table.Record) command.Response {
-	pinned := r.regional.Unpin(request.Pin.Number, request.Past.Vector, r.markTime(), current)
+	pinned := r.regional.Unpin(request.Pin.Number, request.Past.Vector, r.listener.markTime(), current)
 	if pinned == nil {
 		r.Counters["pins lost"]++
 		return command.Response{Error: command.ErrPinLost}

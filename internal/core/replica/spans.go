@@ -8,15 +8,17 @@ import (
 
 // spanWatch follows the replica's spans, only so that an operator can be told how long they will take.
 type spanWatch struct {
+	*shardLogs
+
 	status.Spans
 	// The step had done firstBytes at beganAt.
 	firstBytes int
 	beganAt    time.Duration
 }
 
-func (r *Replica) watchSpans() {
+func (w *spanWatch) tick() {
 	var now status.Spans
-	switch p := r.regional.SpanProgress(); {
+	switch p := w.regional.SpanProgress(); {
 	case p.Folding > 0:
 		now = status.Spans{Step: status.FoldingSpans, DoneBytes: p.Folded, TotalBytes: p.Folding}
 	case p.Received < p.Arriving:
@@ -24,13 +26,12 @@ func (r *Replica) watchSpans() {
 	case p.Arriving > 0:
 		now = status.Spans{Step: status.AwaitingLeap, DoneBytes: p.Received, TotalBytes: p.Arriving}
 	}
-	w := &r.spans
 	if now.Step != w.Step || now.DoneBytes < w.DoneBytes {
 		w.firstBytes = now.DoneBytes
-		w.beganAt = r.Clock.Elapsed()
+		w.beganAt = w.Clock.Elapsed()
 	}
 	if gained := now.DoneBytes - w.firstBytes; gained > 0 {
-		now.SecondsLeft = r.Clock.Since(w.beganAt).Seconds() * float64(now.TotalBytes-now.DoneBytes) / float64(gained)
+		now.SecondsLeft = w.Clock.Since(w.beganAt).Seconds() * float64(now.TotalBytes-now.DoneBytes) / float64(gained)
 	}
 	w.Spans = now
 }

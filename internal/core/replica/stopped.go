@@ -15,6 +15,12 @@ var errStreamStopped = command.Errorf(command.NoQuorum,
 // the requests that need more of it are refused at once. Waiting would hold up their connections' other shards.
 const streamStoppedAfter = time.Second
 
+// streamWatches notices when another region's stream to this shard has stopped.
+type streamWatches struct {
+	*shardLogs
+	of [hlc.Regions]streamWatch
+}
+
 // streamWatch follows one origin's stream against the frontier.
 type streamWatch struct {
 	closed hlc.Timestamp
@@ -22,38 +28,38 @@ type streamWatch struct {
 	liveAt time.Duration
 }
 
-func (r *Replica) watchStreams() {
-	closed, frontier := r.regional.Closed(), r.Frontier.Frontier()
-	inTouch := r.inTouch()
-	for _, origin := range r.region.Others() {
-		watch := &r.streams[origin]
+func (w *streamWatches) tick() {
+	closed, frontier := w.regional.Closed(), w.Frontier.Frontier()
+	inTouch := w.inTouch()
+	for _, origin := range w.region.Others() {
+		watch := &w.of[origin]
 		if !inTouch || closed[origin] != watch.closed || closed[origin] >= frontier[origin] {
-			*watch = streamWatch{closed: closed[origin], liveAt: r.Clock.Elapsed()}
+			*watch = streamWatch{closed: closed[origin], liveAt: w.Clock.Elapsed()}
 		}
 	}
 }
 
 // inTouch reports whether this replica hears from its leader, without which it cannot tell what the shard has received.
-func (r *Replica) inTouch() bool { return r.regionalLog.Current() && !r.regionalLog.Leaderless(0) }
+func (l *shardLogs) inTouch() bool { return l.regionalLog.Current() && !l.regionalLog.Leaderless(0) }
 
 // passedOver reports whether the frontier has reached a time in another region's writes without this shard.
-func (r *Replica) passedOver(origin hlc.Region, through hlc.Timestamp) bool {
-	closed := r.regional.Position(origin).Closed
-	return origin != r.region && closed < through && through <= r.Frontier.Frontier()[origin] && r.inTouch()
+func (l *shardLogs) passedOver(origin hlc.Region, through hlc.Timestamp) bool {
+	closed := l.regional.Position(origin).Closed
+	return origin != l.region && closed < through && through <= l.Frontier.Frontier()[origin] && l.inTouch()
 }
 
 // cannotReceive reports whether a past needs more of a stream that has stopped.
-func (r *Replica) cannotReceive(past hlc.Vector) bool {
-	for _, origin := range r.region.Others() {
-		if past[origin] > r.streams[origin].closed && r.streamStopped(origin) {
+func (w *streamWatches) cannotReceive(past hlc.Vector) bool {
+	for _, origin := range w.region.Others() {
+		if past[origin] > w.of[origin].closed && w.stopped(origin) {
 			return true
 		}
 	}
 	return false
 }
 
-// streamStopped reports whether an origin's stream stands still behind the frontier.
-func (r *Replica) streamStopped(origin hlc.Region) bool {
-	watch := &r.streams[origin]
-	return r.Clock.Since(watch.liveAt) > streamStoppedAfter+r.regionalLog.Slowness() && r.regional.Position(origin).Closed == watch.closed
+// stopped reports whether an origin's stream stands still behind the frontier.
+func (w *streamWatches) stopped(origin hlc.Region) bool {
+	watch := &w.of[origin]
+	return w.Clock.Since(watch.liveAt) > streamStoppedAfter+w.regionalLog.Slowness() && w.regional.Position(origin).Closed == watch.closed
 }

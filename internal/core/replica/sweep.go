@@ -25,15 +25,15 @@ const (
 )
 
 // housekeepingDeadline is when to give up on a step that starts now.
-func (r *Replica) housekeepingDeadline() time.Duration {
-	return r.Clock.Elapsed() + housekeepingPatience + max(r.regionalLog.Slowness(), r.strongLog.Slowness())
+func (l *shardLogs) housekeepingDeadline() time.Duration {
+	return l.Clock.Elapsed() + housekeepingPatience + max(l.regionalLog.Slowness(), l.strongLog.Slowness())
 }
 
 // roundSize returns how many keys a round of housekeeping may handle. Its work falls due a period's worth at a time,
 // and in all shards together. Full rounds would then triple a busy lane's load until they were done.
 // Behind is the time between the key in hand and the last that is due.
-func (r *Replica) roundSize(behind, period time.Duration) int {
-	if r.Busy && behind < 2*period {
+func (l *shardLogs) roundSize(behind, period time.Duration) int {
+	if l.Busy && behind < 2*period {
 		return gentleRoundKeys
 	}
 	return roundKeys
@@ -54,6 +54,13 @@ func (d *delayed) follow(value hlc.Timestamp, now, delay time.Duration) hlc.Time
 
 // sweeper publishes the strong outcomes whose coordinators died before they could.
 type sweeper struct {
+	*shardLogs
+	publisher
+	sweepProgress
+}
+
+// sweepProgress holds for one term of the regional log.
+type sweepProgress struct {
 	term               uint64
 	written            delayed
 	checked, confirmed hlc.Timestamp // points in the journal
@@ -64,29 +71,29 @@ type sweeper struct {
 	ahead   journalFetch
 }
 
-func (r *Replica) sweep() {
-	s, now := &r.sweeper, r.Clock.Elapsed()
+func (s *sweeper) tick() {
+	now := s.Clock.Elapsed()
 	if s.busy {
 		return
 	}
-	if s.term != r.regionalLog.Term() {
-		*s = sweeper{term: r.regionalLog.Term()}
+	if s.term != s.regionalLog.Term() {
+		s.sweepProgress = sweepProgress{term: s.regionalLog.Term()}
 	}
 	// The word covers all that the journal has dropped, which a region with a gap may lack.
-	if _, anyOpen := r.regional.Gaps(); !anyOpen && s.checked > s.confirmed && now-s.confirmedAt > 2*sweepDelay {
-		r.confirmSweep()
+	if _, anyOpen := s.regional.Gaps(); !anyOpen && s.checked > s.confirmed && now-s.confirmedAt > 2*sweepDelay {
+		s.confirm()
 	}
-	if max(r.agreed.DroppedThrough(), r.agreed.SweptBy(r.region)) > s.checked {
-		s.skipped = r.agreed.SweptPast()
+	if max(s.agreed.DroppedThrough(), s.agreed.SweptBy(s.region)) > s.checked {
+		s.skipped = s.agreed.SweptPast()
 	}
-	ripe := s.written.follow(r.agreed.Clock(), now, sweepDelay)
-	after := max(s.checked, r.agreed.SweptBy(r.region))
-	keys, through := r.journalRound(after, r.fetchJournal(after, ripe), ripe)
+	ripe := s.written.follow(s.agreed.Clock(), now, sweepDelay)
+	after := max(s.checked, s.agreed.SweptBy(s.region))
+	keys, through := s.journalRound(after, s.fetchJournal(after, ripe), ripe)
 	if len(keys) == 0 {
 		return
 	}
 	s.busy = true
-	r.publishAll(keys, command.Eventual, func(ok bool) {
+	s.publishAll(keys, command.Eventual, func(ok bool) {
 		s.busy = false
 		if ok {
 			s.checked = through
@@ -102,8 +109,8 @@ type journalFetch struct {
 
 // fetchJournal sends for the keys of the next rounds, and returns how far the sweep can go without holding up the core.
 // A strong read from another region is in the journal too, and nothing else brings its key into this region's cache.
-func (r *Replica) fetchJournal(after, ripe hlc.Timestamp) (fetched hlc.Timestamp) {
-	tables, ahead := [...]*table.Table{r.agreed.Table(), r.regional.Table()}, &r.sweeper.ahead
+func (s *sweeper) fetchJournal(after, ripe hlc.Timestamp) (fetched hlc.Timestamp) {
+	tables, ahead := [...]*table.Table{s.agreed.Table(), s.regional.Table()}, &s.ahead
 	if !tables[0].Partial() && !tables[1].Partial() {
 		return ripe
 	}
@@ -112,7 +119,7 @@ func (r *Replica) fetchJournal(after, ripe hlc.Timestamp) (fetched hlc.Timestamp
 		*ahead = journalFetch{through: after, pending: pending}
 		most := min(roundKeys, tables[0].RoomAhead()/len(tables), tables[1].RoomAhead()/len(tables))
 		var previous []byte
-		r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
+		s.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
 			if written > ripe {
 				return false
 			}
@@ -126,7 +133,7 @@ func (r *Replica) fetchJournal(after, ripe hlc.Timestamp) (fetched hlc.Timestamp
 			for _, each := range tables {
 				if each.LoadsLittle(key) && !each.Cached(key) {
 					*pending++
-					each.Fetch(r.State, key, func() { *pending-- })
+					each.Fetch(s.State, key, func() { *pending-- })
 				}
 			}
 			return keys < most && examined < mostExamined
@@ -140,44 +147,44 @@ func (r *Replica) fetchJournal(after, ripe hlc.Timestamp) (fetched hlc.Timestamp
 
 // journalRound returns a round's keys from the part of the journal between two points, and how far they reach. It goes
 // faster the further it is behind ripe.
-func (r *Replica) journalRound(after, limit, ripe hlc.Timestamp) (keys [][]byte, through hlc.Timestamp) {
-	r.touchJournal(after, limit)
+func (l *shardLogs) journalRound(after, limit, ripe hlc.Timestamp) (keys [][]byte, through hlc.Timestamp) {
+	l.touchJournal(after, limit)
 	examined, effort := 0, 0
-	r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
+	l.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
 		if written > limit {
 			return false
 		}
 		through = written
 		if len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1]) {
 			keys = append(keys, bytes.Clone(key))
-			effort += r.effortToCompare(key)
+			effort += l.effortToCompare(key)
 		}
 		examined++
-		most := r.roundSize(ripe.Sub(written), sweepDelay)
+		most := l.roundSize(ripe.Sub(written), sweepDelay)
 		return len(keys) < most && examined < mostExamined && effort < table.EntryEffort
 	})
 	return keys, through
 }
 
 // touchJournal readies both copies of a gentle round's keys, which would each be two waits for memory.
-func (r *Replica) touchJournal(after, limit hlc.Timestamp) {
+func (l *shardLogs) touchJournal(after, limit hlc.Timestamp) {
 	touched := 0
-	r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
+	l.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
 		if written <= limit {
-			r.agreed.Table().Touch(key)
-			r.regional.Table().Touch(key)
+			l.agreed.Table().Touch(key)
+			l.regional.Table().Touch(key)
 			touched++
 		}
 		return written < limit && touched < gentleRoundKeys
 	})
 	if touched > 0 {
-		r.agreed.Table().Touched()
+		l.agreed.Table().Touched()
 	}
 }
 
 // effortToCompare bounds a round, which compares all its keys in one event and holds what they lack.
-func (r *Replica) effortToCompare(key []byte) int {
-	return r.agreed.Record(key).EffortToCompare(r.regional.Record(key))
+func (l *shardLogs) effortToCompare(key []byte) int {
+	return l.agreed.Record(key).EffortToCompare(l.regional.Record(key))
 }
 
 // publishAll does for each key, of which there must be some, what the last step of a strong read would.
@@ -200,27 +207,26 @@ func (r *Replica) publishAll(keys [][]byte, level command.Level, finished func(o
 	}
 }
 
-func (r *Replica) confirmSweep() {
-	s := &r.sweeper
+func (s *sweeper) confirm() {
 	through := s.checked
-	s.confirmedAt = r.Clock.Elapsed()
+	s.confirmedAt = s.Clock.Elapsed()
 	// To wait for what was skipped would let the journal grow for as long as a region that has those writes is away.
 	var awaited hlc.Vector
-	if !r.hasRevealed(s.skipped) {
+	if !s.hasRevealed(s.skipped) {
 		awaited = s.skipped
 	}
-	swept := agreed.Swept(r.region, r.regional.Position(r.region).Epoch, through, r.regional.Visible(), awaited)
-	r.submitInBackground(sweepWork, r.strongLog, swept, func(applied bool) {
-		if applied && !r.agreed.Outcome().Refused {
+	swept := agreed.Swept(s.region, s.regional.Position(s.region).Epoch, through, s.regional.Visible(), awaited)
+	s.submitInBackground(sweepWork, s.strongLog, swept, func(applied bool) {
+		if applied && !s.agreed.Outcome().Refused {
 			s.confirmed = max(s.confirmed, through)
 		}
 	})
 }
 
 // hasRevealed reports whether the table has all the other regions' writes in a past, but for any lost in a gap.
-func (r *Replica) hasRevealed(past hlc.Vector) bool {
-	for _, origin := range r.region.Others() {
-		if past[origin] > r.regional.Position(origin).Revealed {
+func (l *shardLogs) hasRevealed(past hlc.Vector) bool {
+	for _, origin := range l.region.Others() {
+		if past[origin] > l.regional.Position(origin).Revealed {
 			return false
 		}
 	}

@@ -51,22 +51,24 @@ func (r *Replica) whenSettled(c *Call, keys [][]byte, next func()) {
 			submitAt = r.Clock.Elapsed() + pause
 		})
 	}
-	waits := func(key []byte) bool { return r.inBacklog() && r.awaitsBacklog(r.regional.Record(key)) }
-	spared := func(key []byte) bool { return r.hidesReprieve(key, r.regional.Record(key).RemnantsThrough()) }
+	waits := func(key []byte) bool {
+		return r.listener.inBacklog() && r.listener.awaitsBacklog(r.regional.Record(key))
+	}
+	spared := func(key []byte) bool { return r.listener.hidesReprieve(key, r.regional.Record(key).RemnantsThrough()) }
 	r.when(c, next, func() *command.Error {
 		overdue := r.overdueAt(c.BeganAt)
 		for ; len(keys) > 0; keys = keys[1:] {
 			record := r.regional.Record(keys[0])
 			maySubmit := r.mayMark() && r.Clock.Elapsed() >= submitAt
 			if evaluate.Unmarked(record, overdue) {
-				if maySubmit && evaluate.Unmarked(record, r.markTime()) && !waits(keys[0]) {
-					submit(regional.Lapse(r.markTime(), slices.DeleteFunc(slices.Clone(keys), waits)...), "keys expired")
+				if maySubmit && evaluate.Unmarked(record, r.listener.markTime()) && !waits(keys[0]) {
+					submit(regional.Lapse(r.listener.markTime(), slices.DeleteFunc(slices.Clone(keys), waits)...), "keys expired")
 				}
 				return errUnsettled
 			}
 			if remnants := record.RemnantsThrough(); remnants != 0 {
-				if r.unheard(remnants) == nil && maySubmit && !spared(keys[0]) {
-					submit(regional.RetractRemnants(r.heard(), slices.DeleteFunc(slices.Clone(keys), spared)...), "keys swept of an earlier life")
+				if r.listener.unheard(remnants) == nil && maySubmit && !spared(keys[0]) {
+					submit(regional.RetractRemnants(r.listener.heard(), slices.DeleteFunc(slices.Clone(keys), spared)...), "keys swept of an earlier life")
 				}
 				return errUnsettled
 			}
@@ -84,16 +86,16 @@ func (r *Replica) toSettle(c *Call, key []byte, ours, theirs *table.Record) (par
 	// Either copy's deadline may be one that the other has ended.
 	merged := theirs.Cell("").DeadlineAfter(ours.Cell(""))
 	through := r.overdueAt(c.BeganAt)
-	overdue := merged.Phase == cell.Running && merged.At <= through && merged.At <= r.markTime()
+	overdue := merged.Phase == cell.Running && merged.At <= through && merged.At <= r.listener.markTime()
 	if overdue {
-		through = min(through, r.markTime())
+		through = min(through, r.listener.markTime())
 	}
 	escaped := merged.Phase == cell.Lapsed && evaluate.Unmarked(theirs, 0)
-	if (overdue || escaped) && !r.markAwaitsBacklog(ours, merged) {
+	if (overdue || escaped) && !r.listener.markAwaitsBacklog(ours, merged) {
 		parts = append(parts, cell.Part{Cell: evaluate.MarkOf(theirs.Cell("").MergeLifetime(ours.Cell("")), through)})
 	}
-	if remnants := theirs.RemnantsThrough(); remnants != 0 && r.unheard(remnants) == nil &&
-		!r.hidesReprieve(key, remnants) && theirs.Cell("").Includes(ours.Cell("")) {
+	if remnants := theirs.RemnantsThrough(); remnants != 0 && r.listener.unheard(remnants) == nil &&
+		!r.listener.hidesReprieve(key, remnants) && theirs.Cell("").Includes(ours.Cell("")) {
 		parts = append(parts, evaluate.RetractRemnants(theirs, remnants)...)
 	}
 	return parts

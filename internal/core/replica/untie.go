@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/ties"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 const (
@@ -19,60 +21,62 @@ const (
 
 // untier ends the ties that the region shows, by rule 2 of package ties. It runs on the regional leader.
 type untier struct {
-	made              delayed
-	checking, sending bool
+	*shardLogs
+	publisher
+	ties       func() *ties.Graph
+	amendments func(past hlc.Vector) []agreed.Amendment
+
+	made     delayed
+	checking bool
+	sending  task
 	// word, unless its Through is zero, was true at takenAt, and stays so for as long as its era.
 	word    agreed.Untying
 	takenAt time.Duration
 	takenIn era
 }
 
-func (r *Replica) untie() {
-	u := &r.untier
-	if r.agreed.Ties().Empty() {
+func (u *untier) tick() {
+	if u.agreed.Ties().Empty() {
 		u.word = agreed.Untying{}
 		return
 	}
-	r.checkTies()
+	u.checkTies()
 	// With a gap, the region's past names writes that it may lack.
-	if _, anyOpen := r.regional.Gaps(); anyOpen || u.sending {
+	if _, anyOpen := u.regional.Gaps(); anyOpen || u.sending.running {
 		return
 	}
-	if u.word.Through != 0 && u.takenIn == r.era() {
-		if r.Clock.Since(u.takenAt) < untieAfter {
+	if u.word.Through != 0 && u.takenIn == u.era() {
+		if u.Clock.Since(u.takenAt) < untieAfter {
 			return
 		}
-		r.sendUntying()
+		u.sendUntying()
 	}
-	past := r.regional.Visible()
-	u.word = agreed.Untying{DoubtedIn: r.agreed.DoubtedIn(), Through: r.ties().ShownThrough(), Past: past}
-	u.takenAt, u.takenIn = r.Clock.Elapsed(), r.era()
+	past := u.regional.Visible()
+	u.word = agreed.Untying{DoubtedIn: u.agreed.DoubtedIn(), Through: u.ties().ShownThrough(), Past: past}
+	u.takenAt, u.takenIn = u.Clock.Elapsed(), u.era()
 }
 
 // checkTies publishes those that this replica has not seen its region show.
-func (r *Replica) checkTies() {
-	u := &r.untier
-	ripe := u.made.follow(r.agreed.Clock(), r.Clock.Elapsed(), checkTiesAfter)
+func (u *untier) checkTies() {
+	ripe := u.made.follow(u.agreed.Clock(), u.Clock.Elapsed(), checkTiesAfter)
 	if u.checking {
 		return
 	}
 	var keys [][]byte
-	r.ties().Unshown(ripe, func(key []byte) bool {
+	u.ties().Unshown(ripe, func(key []byte) bool {
 		if len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1]) {
 			keys = append(keys, key)
 		}
 		return len(keys) < mostTiesChecked
 	})
 	if u.checking = len(keys) > 0; u.checking {
-		r.publishAll(keys, command.Eventual, func(bool) { u.checking = false })
+		u.publishAll(keys, command.Eventual, func(bool) { u.checking = false })
 	}
 }
 
-func (r *Replica) sendUntying() {
-	u := &r.untier
-	u.word.Barrier = r.barrierFor(u.word.Past)
-	u.word.Amendments = r.amendments(u.word.Past.Join(r.accounted()))
-	u.sending = true
-	r.Counters["words to end ties"]++
-	r.submitInBackground(sweepWork, r.strongLog, u.word.Encode(), func(bool) { u.sending = false })
+func (u *untier) sendUntying() {
+	u.word.Barrier = u.barrierFor(u.word.Past)
+	u.word.Amendments = u.amendments(u.word.Past.Join(u.accounted()))
+	u.Counters["words to end ties"]++
+	u.start(&u.sending, sweepWork, u.strongLog, u.word.Encode(), nil)
 }

@@ -128,7 +128,7 @@ func (r *Replica) showsAll(past hlc.Vector) bool {
 }
 
 func (r *Replica) hasLocalWrites(past hlc.Vector) bool {
-	return r.lease.Close(past[r.region]) >= past[r.region] && r.answersFor(past)
+	return r.lease.Close(past[r.region]) >= past[r.region] && r.standing.answersFor(past)
 }
 
 // serveRead waits only on the leader, which no other replica is ahead of, or on the holder of a pin.
@@ -261,8 +261,8 @@ func (r *Replica) when(c *Call, next func(), obstacle call.Obstacle) {
 
 // Received reports whether this replica holds, visible or not, the other regions' writes in a past.
 // What only a copy has does not count until that can serve.
-func (r *Replica) Received(past hlc.Vector) bool {
-	return past.Without(r.region).Within(r.regional.Showable())
+func (l *shardLogs) Received(past hlc.Vector) bool {
+	return past.Without(l.region).Within(l.regional.Showable())
 }
 
 // lacks says why no entry in the regional log could yet make this replica cover a token, if that is so.
@@ -353,7 +353,7 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 	}
 	deadline := r.attemptDeadline(c, r.regionalLog, 10*regionalHeartbeat)
 	write := regional.Write(c.Request, r.Peers.Version())
-	write = regional.WithHeard(write, r.heardForWrite(c, held))
+	write = regional.WithHeard(write, r.listener.heardForWrite(c, held))
 	write, chained := r.withLinks(c, write)
 	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
 		write = regional.AcrossGaps(opened, write)

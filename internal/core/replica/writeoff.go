@@ -31,6 +31,15 @@ import (
 var errUnvetted = command.Errorf(command.NoQuorum,
 	"this region was struck, and is checking its strong writes against the strong log; retry, or run tidemark status")
 
+// writeOffs takes those steps, on the regional leader.
+type writeOffs struct {
+	*shardLogs
+	server
+	// stepping has a step of a write-off or of a vetting, in either log.
+	stepping task
+	vetting  vetting
+}
+
 // vetting is a leader's progress through its region's stream.
 type vetting struct {
 	// It holds for one term, one write-off, and while the strong log cannot have lost what was settled.
@@ -43,56 +52,51 @@ type vetting struct {
 }
 
 // unvetted reports whether the region's copy must be kept apart from the agreed state.
-func (r *Replica) unvetted() bool {
-	return r.regional.Vetted() < max(r.regional.WrittenOff()[r.region], r.agreed.WrittenOff()[r.region])
+func (l *shardLogs) unvetted() bool {
+	return l.regional.Vetted() < max(l.regional.WrittenOff()[l.region], l.agreed.WrittenOff()[l.region])
 }
 
-// tickWriteOffs is for the regional log's leader, whether or not the region serves. It takes one step at a time.
-func (r *Replica) tickWriteOffs() {
-	committed := r.regional.WrittenOff()
-	switch known := r.exchange.WrittenOff(); {
-	case r.writingOff:
+// tick is for the regional log's leader, whether or not the region serves. It takes one step at a time.
+func (w *writeOffs) tick() {
+	committed := w.regional.WrittenOff()
+	switch known := w.exchange.WrittenOff(); {
+	case w.stepping.running:
 	case known != committed:
-		r.writeOffStep(r.regionalLog, regional.WriteOff(known), nil)
-	case !r.strongLog.Current():
-	case committed != r.agreed.WrittenOff():
-		r.writeOffStep(r.strongLog, agreed.WriteOff(committed), nil)
-	case r.regional.Purging() && !r.regional.AwaitsVetting():
-	case r.unvetted():
-		r.vet()
-	case !r.Serving():
-	case r.agreed.AwaitsVetting(r.region):
-		r.writeOffStep(r.strongLog, agreed.Vetted(r.region, r.regional.Vetted()), nil)
+		w.step(w.regionalLog, regional.WriteOff(known), nil)
+	case !w.strongLog.Current():
+	case committed != w.agreed.WrittenOff():
+		w.step(w.strongLog, agreed.WriteOff(committed), nil)
+	case w.regional.Purging() && !w.regional.AwaitsVetting():
+	case w.unvetted():
+		w.vet()
+	case !w.Serving():
+	case w.agreed.AwaitsVetting(w.region):
+		w.step(w.strongLog, agreed.Vetted(w.region, w.regional.Vetted()), nil)
 	default:
-		for _, origin := range r.region.Others() {
-			if !r.writingOff && r.owesSecondhand(origin) {
-				r.giveSecondhand(origin)
+		for _, origin := range w.region.Others() {
+			if !w.stepping.running && w.owesSecondhand(origin) {
+				w.giveSecondhand(origin)
 			}
 		}
 	}
 }
 
-// writeOffStep runs next, unless that is nil, if the command is applied. Otherwise a later tick tries again.
-func (r *Replica) writeOffStep(log *consensus.Group, encoded []byte, next func()) {
-	r.writingOff = true
-	r.submitInBackground(recoveryWork, log, encoded, func(applied bool) {
-		if r.writingOff = false; applied && next != nil {
-			next()
-		}
-	})
+// step runs next, unless that is nil, if the command is applied. Otherwise a later tick tries again.
+func (w *writeOffs) step(log *consensus.Group, encoded []byte, next func()) {
+	w.start(&w.stepping, recoveryWork, log, encoded, next)
 }
 
 // owesSecondhand reports whether strong requests wait for a region in which most of the shard's machines are struck.
 // A strike reaches only the processes that are running, so it is enough that the third region knows of it.
-func (r *Replica) owesSecondhand(origin hlc.Region) bool {
-	given := r.agreed.Secondhand(origin)
-	if given[r.region].Given || !r.awaitsAccount(origin) || r.mustNoteUncleanTerm() || !r.regional.HasOnlyStreamed(origin) {
+func (w *writeOffs) owesSecondhand(origin hlc.Region) bool {
+	given := w.agreed.Secondhand(origin)
+	if given[w.region].Given || !w.awaitsAccount(origin) || w.mustNoteUncleanTerm() || !w.regional.HasOnlyStreamed(origin) {
 		return false
 	}
-	roster, gone := r.Cluster.Shards[r.shard].Rosters[origin], 0
+	roster, gone := w.Cluster.Shards[w.shard].Rosters[origin], 0
 	for _, machine := range roster {
-		struck := r.Struck[machine] || slices.Contains(r.strongLog.GivenUp(), machine) || given[r.region.Third(origin)].Given
-		if struck && !r.Peers.Alive(machine) {
+		struck := w.Struck[machine] || slices.Contains(w.strongLog.GivenUp(), machine) || given[w.region.Third(origin)].Given
+		if struck && !w.Peers.Alive(machine) {
 			gone++
 		}
 	}
@@ -102,41 +106,41 @@ func (r *Replica) owesSecondhand(origin hlc.Region) bool {
 // giveSecondhand makes a write-off for which no vetting from before the unclean recovery can count. Its number is above
 // all that this region has heard of, and no less than the unclean recovery's term, which is in a later generation than
 // any before it.
-func (r *Replica) giveSecondhand(origin hlc.Region) {
-	uncleanTerm, _ := r.agreed.Accounts()
-	numbers := r.regional.WrittenOff()
+func (w *writeOffs) giveSecondhand(origin hlc.Region) {
+	uncleanTerm, _ := w.agreed.Accounts()
+	numbers := w.regional.WrittenOff()
 	numbers[origin] = max(numbers[origin]+1, uncleanTerm)
-	r.writeOffStep(r.regionalLog, regional.WriteOff(numbers), func() {
-		if !r.Serving() || !r.regional.HasOnlyStreamed(origin) {
+	w.step(w.regionalLog, regional.WriteOff(numbers), func() {
+		if !w.Serving() || !w.regional.HasOnlyStreamed(origin) {
 			return
 		}
-		r.Counters["regions written off"]++
-		account := agreed.Account{Epoch: r.regional.ClosedLineage(origin).Epoch(), Through: r.regional.LastWrite(origin)}
-		r.writeOffStep(r.strongLog, agreed.GiveSecondhand(uncleanTerm, numbers, origin, r.region, account), nil)
+		w.Counters["regions written off"]++
+		account := agreed.Account{Epoch: w.regional.ClosedLineage(origin).Epoch(), Through: w.regional.LastWrite(origin)}
+		w.step(w.strongLog, agreed.GiveSecondhand(uncleanTerm, numbers, origin, w.region, account), nil)
 	})
 }
 
 // secondhandGiven is for stream.Config.
-func (r *Replica) secondhandGiven(origin hlc.Region) (through hlc.Timestamp, given bool) {
-	said := r.agreed.Secondhand(origin)
-	through = max(said[r.region].Through, said[r.region.Third(origin)].Through)
-	return through, said[r.region].Given && r.agreed.AwaitsVetting(origin)
+func (l *shardLogs) secondhandGiven(origin hlc.Region) (through hlc.Timestamp, given bool) {
+	said := l.agreed.Secondhand(origin)
+	through = max(said[l.region].Through, said[l.region.Third(origin)].Through)
+	return through, said[l.region].Given && l.agreed.AwaitsVetting(origin)
 }
 
 // vet begins with an entry in the strong log, so that the agreed state here is from after the write-off.
-func (r *Replica) vet() {
-	v, term, numbers := &r.vetting, r.regionalLog.Term(), r.regional.WrittenOff()
+func (w *writeOffs) vet() {
+	v, term, numbers := &w.vetting, w.regionalLog.Term(), w.regional.WrittenOff()
 	switch {
-	case v.term != term || v.number != numbers[r.region] || v.doubtedIn != r.agreed.DoubtedIn():
-		r.writeOffStep(r.strongLog, agreed.WriteOff(numbers), func() {
-			*v = vetting{term: term, number: numbers[r.region], doubtedIn: r.agreed.DoubtedIn(), through: r.regional.LastWrite(r.region), asides: r.Asides()}
+	case v.term != term || v.number != numbers[w.region] || v.doubtedIn != w.agreed.DoubtedIn():
+		w.step(w.strongLog, agreed.WriteOff(numbers), func() {
+			*v = vetting{term: term, number: numbers[w.region], doubtedIn: w.agreed.DoubtedIn(), through: w.regional.LastWrite(w.region), asides: w.Asides()}
 		})
 	case v.checked < v.through:
-		r.findLostWrites()
+		w.findLostWrites()
 	case v.lost == 0:
-		r.writeOffStep(r.regionalLog, regional.Vet(v.number), nil)
-	case r.exchange.MayPurge(r.purgeBound()) && r.SetAsideAfter(v.asides):
-		r.writeOffStep(r.regionalLog, regional.Purge(v.number, v.lost, r.purgeBound()), r.notePurge)
+		w.step(w.regionalLog, regional.Vet(v.number), nil)
+	case w.exchange.MayPurge(w.purgeBound()) && w.SetAsideAfter(v.asides):
+		w.step(w.regionalLog, regional.Purge(v.number, v.lost, w.purgeBound()), w.notePurge)
 	}
 }
 
@@ -144,13 +148,13 @@ func (r *Replica) vet() {
 //
 // Each account that was given in its place followed a write-off numbered from the unclean recovery on, and holds until
 // the region is vetted for that. Its own log shows that it has not been, unless that has gone through a recovery since.
-func (r *Replica) purgeBound() (bound hlc.Timestamp) {
-	uncleanTerm, accounts := r.agreed.BothSecondhand(r.region)
-	if !r.Serving() || !r.regional.Regained() || r.regional.Vetted() >= uncleanTerm {
+func (w *writeOffs) purgeBound() (bound hlc.Timestamp) {
+	uncleanTerm, accounts := w.agreed.BothSecondhand(w.region)
+	if !w.Serving() || !w.regional.Regained() || w.regional.Vetted() >= uncleanTerm {
 		return 0
 	}
 	for _, said := range accounts {
-		if said.Epoch < r.regional.ResumedIn() {
+		if said.Epoch < w.regional.ResumedIn() {
 			return 0
 		}
 		bound = max(bound, said.Through+1)
@@ -158,26 +162,26 @@ func (r *Replica) purgeBound() (bound hlc.Timestamp) {
 	return bound
 }
 
-func (r *Replica) notePurge() {
-	if r.regional.Outcome().Refused {
+func (w *writeOffs) notePurge() {
+	if w.regional.Outcome().Refused {
 		return
 	}
-	r.Counters["purges"]++
-	r.Counters["lost publications given up"] += r.vetting.lost
-	r.Logger.Warn("this region was struck, and holds strong writes that the strong log went on without; they stay given up, "+
+	w.Counters["purges"]++
+	w.Counters["lost publications given up"] += w.vetting.lost
+	w.Logger.Warn("this region was struck, and holds strong writes that the strong log went on without; they stay given up, "+
 		"and its other writes will be sent; to list them, run tidemark compare on this node's latest struck-N folder",
-		"shard", r.shard, "publications", r.vetting.lost)
+		"shard", w.shard, "publications", w.vetting.lost)
 }
 
 // findLostWrites takes one round of the stream.
-func (r *Replica) findLostWrites() {
+func (w *writeOffs) findLostWrites() {
 	const mostReadBytes = 128 << 10
-	v := &r.vetting
-	if r.regional.Fetching(r.region, v.checked, mostReadBytes) {
+	v := &w.vetting
+	if w.regional.Fetching(w.region, v.checked, mostReadBytes) {
 		return
 	}
 	reached, readBytes, keys, effort := v.through, 0, 0, 0
-	r.regional.OwnWrites(v.checked, func(write regional.OwnWrite) bool {
+	w.regional.OwnWrites(v.checked, func(write regional.OwnWrite) bool {
 		if readBytes > 0 && (readBytes+write.Size > mostReadBytes || keys >= roundKeys || effort >= table.EntryEffort) {
 			reached = write.Stamp - 1
 			return false
@@ -185,9 +189,9 @@ func (r *Replica) findLostWrites() {
 		// One that was deleted and dropped counts as lost too. A purge is harmless, and these may be disks from before an earlier one.
 		if readBytes += write.Size; write.Published {
 			for _, delta := range write.Deltas {
-				keys, effort = keys+1, effort+r.effortToCompare(delta.Key)
+				keys, effort = keys+1, effort+w.effortToCompare(delta.Key)
 			}
-			if slices.ContainsFunc(write.Deltas, r.agreedLacks) {
+			if slices.ContainsFunc(write.Deltas, w.agreedLacks) {
 				v.lost++
 			}
 		}
@@ -196,8 +200,8 @@ func (r *Replica) findLostWrites() {
 	v.checked = reached
 }
 
-func (r *Replica) agreedLacks(published cell.Delta) bool {
-	record := r.agreed.Record(published.Key)
+func (w *writeOffs) agreedLacks(published cell.Delta) bool {
+	record := w.agreed.Record(published.Key)
 	record.LookAheadTo(published.Parts)
 	return slices.ContainsFunc(published.Parts, func(part cell.Part) bool { return !record.Cell(part.Name).Includes(part.Cell) })
 }
