@@ -46,7 +46,7 @@ func (g *Group) mayHaveBeenHeard(theirs recovery.History) bool {
 	if g.damaged() {
 		return g.damage.lostLog == 0 && !slices.Contains(theirs.Struck, g.self)
 	}
-	rebooted := !slices.Contains(g.loggedHistory().Lives, g.memento.life)
+	rebooted := !slices.Contains(g.loggedHistory().Lives, g.proof.memento.life)
 	return rebooted && g.log.Promised() >= theirs.UncleanTerm() && !slices.Contains(theirs.Struck, g.self)
 }
 

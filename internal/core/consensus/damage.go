@@ -46,12 +46,12 @@ func (d damage) any() bool { return d.lostState || d.lostLog == logAwaited || d.
 
 func (g *Group) damaged() bool { return g.damage.lostLog == logAwaited || g.damage.lostState }
 
-// ownDisk is g.disk, but for damage. A log that starts from a checkpoint has gone back, whatever a memento or an operator says.
+// ownDisk is g.proof.disk, but for damage. A log that starts from a checkpoint has gone back, whatever a memento or an operator says.
 func (g *Group) ownDisk() recovery.Disk {
 	if g.damage.any() {
 		return recovery.Behind
 	}
-	return g.disk
+	return g.proof.disk
 }
 
 // findDamage comes between opening the log and loading the state.

@@ -191,7 +191,7 @@ type Group struct {
 	movingSince time.Duration
 	// changes is the entries after applied that change the voters or the in-sync set, in order.
 	changes   []*raftpb.Entry
-	disk      recovery.Disk
+	proof     proof
 	damage    damage
 	diskCheck diskCheck
 	register  registerClient
@@ -210,8 +210,6 @@ type Group struct {
 	everyoneHas uint64
 
 	member       *member
-	memento      memento
-	kept         keptMemento
 	submissions  submissions
 	reads        reads
 	checkpoints  checkpoints
@@ -273,9 +271,9 @@ func Open(host *Host, config Config) (*Group, error) {
 	g.tickedAt = g.openedAt
 	member := recoverableGroup{g}
 	g.register = registerClient{membership: &g.membership, answers: member.answers}
-	g.recoverer = recoverer{membership: &g.membership, member: member, register: &g.register, census: census{membership: &g.membership}}
+	g.recoverer = recoverer{membership: &g.membership, member: member, proof: &g.proof, register: &g.register}
+	g.recoverer.census.membership = &g.membership
 	g.diskCheck.group = g
-	g.kept.group = g
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
 	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
 	g.snapshots.Allowance = &host.Disk.Allowance
@@ -290,6 +288,8 @@ func Open(host *Host, config Config) (*Group, error) {
 	if g.log, err = raftlog.Open(host.Log, g.prefix()); err != nil {
 		return nil, err
 	}
+	g.proof = proof{membership: &g.membership, log: g.log, writes: &g.writes, applied: &g.applied}
+	g.proof.kept.proof = &g.proof
 	if err := g.checkSavedFormat(); err != nil {
 		return nil, err
 	}
@@ -301,10 +301,10 @@ func Open(host *Host, config Config) (*Group, error) {
 		return nil, err
 	}
 	g.findChanges()
-	g.loadMemento()
-	g.disk, g.durable = g.examineDisk(), g.log.Last()
-	if g.kept.onAnotherDisk() {
-		g.memento.life = 0 // see local_disk.go
+	g.proof.load()
+	g.proof.disk, g.durable = g.proof.examineDisk(), g.log.Last()
+	if g.proof.kept.onAnotherDisk() {
+		g.proof.memento.life = 0 // see local_disk.go
 	}
 	if len(config.Roster) > 0 { // a leftover is only read
 		g.keepVerdict()
@@ -313,7 +313,7 @@ func Open(host *Host, config Config) (*Group, error) {
 	interrupted, resuming := g.findBookmark()
 	g.discardOtherGenerations(resuming)
 	g.takeNewID()
-	g.kept.start()
+	g.proof.kept.start()
 	if resuming {
 		g.resumeDownload(interrupted)
 	}
@@ -331,8 +331,8 @@ func Prefix(address peers.Address) []byte {
 // takeNewID silences this machine's earlier Raft IDs for good.
 func (g *Group) takeNewID() {
 	id := recovery.NewID(g.self, g.Random.Uint64())
-	if g.memento.life == 0 {
-		g.memento.life = id // it is saved before the machine first promises or votes
+	if g.proof.memento.life == 0 {
+		g.proof.memento.life = id // it is saved before the machine first promises or votes
 	}
 	if g.member != nil && g.CaughtUp() {
 		g.committed = g.applied
@@ -394,7 +394,7 @@ func (g *Group) Trusted() bool {
 }
 
 // Life is as in recovery.Answer.
-func (g *Group) Life() uint64 { return g.memento.life }
+func (g *Group) Life() uint64 { return g.proof.memento.life }
 
 // Applied returns the latest entry applied.
 func (g *Group) Applied() raftlog.Point { return g.applied }
@@ -488,7 +488,7 @@ func (g *Group) Tick() {
 	if g.givingUp {
 		g.GiveUpDamaged()
 	}
-	g.kept.save() // in case the version has risen
+	g.proof.kept.save() // in case the version has risen
 	g.member.inSync.tick(g)
 	g.yieldToUncleanRecovery()
 	g.registerHosts()

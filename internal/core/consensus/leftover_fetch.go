@@ -45,8 +45,8 @@ func (f *leftoverFetch) onEntries(g *Group, from topology.NodeID, w welcome) {
 		return
 	}
 	// What is said of this machine's own disk, by a memento or an operator, does not hold for another's log.
-	g.forfeitProof()
-	g.disk = recovery.Behind
+	g.proof.forfeit()
+	g.proof.disk = recovery.Behind
 	if !g.reaches(w.base) {
 		if g.startDownload(from, 0) {
 			g.download.early, g.download.ofLeftover = true, true

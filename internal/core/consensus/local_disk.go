@@ -25,7 +25,7 @@ type DiskID uint64
 
 // keptMemento is that row.
 type keptMemento struct {
-	group *Group
+	proof *proof
 	// exists and latest describe the row as of the writes that have been begun, of which saving are not yet durable.
 	exists bool
 	latest keptRow
@@ -41,12 +41,12 @@ type keptRow struct {
 }
 
 // key comes after the row of damage.go, and before all of the log's.
-func (k *keptMemento) key() []byte { return append(k.group.prefix(), 0) }
+func (k *keptMemento) key() []byte { return append(Prefix(k.proof.config.Address), 0) }
 
 // open reads the row, and returns the memento that it stands for, if it is of this very disk.
 func (k *keptMemento) open() (kept memento, valid bool) {
-	g := k.group
-	row, exists := g.Log.Get(k.key())
+	p := k.proof
+	row, exists := p.Log.Get(k.key())
 	if k.exists = exists; len(row) != 8+mementoBodyBytes {
 		return memento{}, false
 	}
@@ -54,27 +54,27 @@ func (k *keptMemento) open() (kept memento, valid bool) {
 	k.latest.decode(row[8:])
 	kept = k.latest.memento
 	if kept.stored == raftlog.Genesis {
-		kept.stored = g.log.Last()
+		kept.stored = p.log.Last()
 	}
-	return kept, k.latest.disk == g.LocalDisk
+	return kept, k.latest.disk == p.LocalDisk
 }
 
 // onAnotherDisk reports, as the member opens, whether its life may have left a row on a disk that is not this one.
 func (k *keptMemento) onAnotherDisk() bool {
-	g := k.group
-	return g.LocalDisk != 0 && (g.disk == recovery.Behind || k.exists && k.latest.disk != g.LocalDisk)
+	p := k.proof
+	return p.LocalDisk != 0 && (p.disk == recovery.Behind || k.exists && k.latest.disk != p.LocalDisk)
 }
 
 func (k *keptMemento) wanted() (row keptRow, exists bool) {
-	g := k.group
-	if g.LocalDisk == 0 || g.memento.life == 0 || !k.exists && g.Peers.Version() < version.Fifth {
+	p := k.proof
+	if p.LocalDisk == 0 || p.memento.life == 0 || !k.exists && p.Peers.Version() < version.Fifth {
 		return keptRow{}, false
 	}
-	row = keptRow{g.LocalDisk, g.memento}
+	row = keptRow{p.LocalDisk, p.memento}
 	row.written = 0
 	switch {
 	case row.stored == raftlog.Point{}:
-	case g.disk == recovery.Proven && !k.retreated:
+	case p.disk == recovery.Proven && !k.retreated:
 		row.stored = raftlog.Genesis
 	default:
 		row.stored = forfeited
@@ -84,16 +84,16 @@ func (k *keptMemento) wanted() (row keptRow, exists bool) {
 
 // start comes once the member has a life. A memento that came from the row goes to memory too, where no restore reaches it.
 func (k *keptMemento) start() {
-	if g := k.group; g.LocalDisk != 0 && len(g.config.Roster) > 0 {
-		g.saveMemento()
+	if p := k.proof; p.LocalDisk != 0 && len(p.config.Roster) > 0 {
+		p.save()
 	}
 	k.save()
 }
 
 // save begins a write, if the row is out of date. A leftover is only read.
 func (k *keptMemento) save() {
-	g := k.group
-	if g.LocalDisk == 0 && !k.exists || len(g.config.Roster) == 0 {
+	p := k.proof
+	if p.LocalDisk == 0 && !k.exists || len(p.config.Roster) == 0 {
 		return
 	}
 	row, exists := k.wanted()
@@ -111,8 +111,8 @@ func (k *keptMemento) save() {
 	}
 	k.exists, k.latest = exists, row
 	k.saving++
-	g.Log.Write(batch, g.writes.start(g.Clock.Elapsed()))
-	g.writes.after(func() { k.saving-- })
+	p.Log.Write(batch, p.writes.start(p.Clock.Elapsed()))
+	p.writes.after(func() { k.saving-- })
 }
 
 // saved reports whether the disk has the row as it should be.

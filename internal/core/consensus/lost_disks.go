@@ -20,7 +20,7 @@ func (h *Host) diskGivenUp(machine topology.NodeID) bool {
 // keepVerdict notes on the disk that a memento has shown it to be old, since a reboot takes the memento.
 // An empty disk needs no note, and a proof that was forfeited does not mean that the disk went back.
 func (g *Group) keepVerdict() {
-	if g.disk == recovery.Behind && !g.damage.any() && g.log.Last() != raftlog.Genesis && g.memento.stored != forfeited {
+	if g.proof.disk == recovery.Behind && !g.damage.any() && g.log.Last() != raftlog.Genesis && g.proof.memento.stored != forfeited {
 		g.noteLostLog(logGivenUp)
 	}
 }

@@ -50,7 +50,7 @@ func (g *Group) Place(placement Placement) {
 		g.member.appends++ // spoils any recovery that was begun on the old roster
 		clear(g.member.rejoin.answers)
 		g.recoverer.census.end()
-		g.noteMap(placement.Version)
+		g.proof.noteMap(placement.Version)
 	}
 	g.config.Placement = placement
 	g.neighbours = slices.DeleteFunc(slices.Clone(placement.Roster), func(id topology.NodeID) bool { return !g.Peers.Near(id) })
@@ -72,7 +72,7 @@ func (g *Group) Placed() bool {
 // PlacedBy returns the latest version of a placement that this member has acted on, if that is later than its map's.
 // Either the machine lacks a later map, or its map is of another history.
 func (g *Group) PlacedBy() uint64 {
-	if latest := max(g.placedBy, g.memento.mapVersion); latest > g.config.Version {
+	if latest := max(g.placedBy, g.proof.memento.mapVersion); latest > g.config.Version {
 		return latest
 	}
 	return 0
@@ -205,7 +205,7 @@ func (g *Group) Close() (failed bool) {
 	g.returnRoom()
 	g.dropArchive()
 	g.dropKeptFiles()
-	g.forgetMemento()
+	g.proof.forget()
 	g.diskCheck.close()
 	g.snapshots.Close()
 	g.tickSubmissions()

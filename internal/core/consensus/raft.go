@@ -85,12 +85,12 @@ func (g *Group) runRaft(state *raftpb.HardState) {
 	m.election.hear(g.Clock.Elapsed())
 	g.register.noteRaftStarted()
 	// The log now has all that the machine's earlier IDs can have acknowledged, or else records the doubt that it has.
-	g.disk, g.upToDate, g.keptAside = recovery.Proven, true, false
+	g.proof.disk, g.upToDate, g.keptAside = recovery.Proven, true, false
 	if len(g.log.PromisedWith()) > 0 {
 		g.log.Promise(g.log.Promised(), 0, nil, nil)
 	}
-	clear(g.memento.promisedWith[:])
-	g.noteStored(g.log.Last())
+	clear(g.proof.memento.promisedWith[:])
+	g.proof.noteStored(g.log.Last())
 	g.noteLostLog(0)
 }
 
@@ -254,7 +254,7 @@ func (g *Group) persist(message *raftpb.Message) {
 	m, node, last := g.member, g.member.raft, g.log.Last()
 	g.writes.after(func() {
 		if g.member == m && m.raft == node {
-			g.noteStored(last)
+			g.proof.noteStored(last)
 			for _, response := range message.Responses {
 				g.sendRaft(response)
 			}
@@ -265,7 +265,8 @@ func (g *Group) persist(message *raftpb.Message) {
 func (g *Group) appendToLog(entries []*raftpb.Entry) {
 	g.member.appends++
 	g.noteChanges(entries)
-	g.noteWritten(pointOf(entries[len(entries)-1]))
+	g.asidesAtChange = g.Asides()
+	g.proof.noteWritten(pointOf(entries[len(entries)-1]))
 	g.log.Append(entries, g.writes.start(g.Clock.Elapsed()))
 	g.noteWhenDurable()
 }

@@ -24,6 +24,7 @@ import (
 type recoverer struct {
 	*membership
 	member   recoverable
+	proof    *proof
 	register *registerClient
 	// knownFounded is as in recovery.Poll. It outlasts the census that found it out (see founded.go).
 	knownFounded bool
@@ -142,7 +143,7 @@ func (r *recoverer) onCopy(from topology.NodeID, theirs recovery.Copy) {
 func (r *recoverer) propose(decision recovery.Decision, generation uint64) {
 	term := max(decision.Term(r.Random.Uint64N), generation)
 	if slices.ContainsFunc(decision.Participants, func(m *recovery.Member) bool { return m.Machine == r.self && m.Disk == recovery.Behind }) {
-		r.member.forfeitProof()
+		r.proof.forfeit()
 	}
 	if decision.InSync {
 		r.member.takeNewIDWithGrant() // for another attempt, since the others can apply nothing more meanwhile
@@ -151,7 +152,7 @@ func (r *recoverer) propose(decision recovery.Decision, generation uint64) {
 	}
 	if decision.Alone && !r.member.Alone() && r.Peers.Version() >= version.Fifth {
 		// The register may take this unclean recovery long after it was given up. The promise has any later recovery come after it.
-		r.member.promiseTerm(term, r.self, decision.Lives())
+		r.proof.promiseTerm(term, r.self, decision.Lives())
 		r.Counters["attempts to go on alone"]++
 	}
 	r.attempt = attempt{
@@ -176,7 +177,7 @@ func (r *recoverer) pressForPromises() {
 		r.endProposal()
 	case a.decision.Alone && !r.register.isOpen():
 		r.endProposal() // another member may be back, with which it needs no register
-	case !r.member.mementoIsSaved():
+	case !r.proof.kept.saved():
 	case promised && r.awaitsStruck():
 		if slices.ContainsFunc(a.decision.GivenUp, r.Peers.Alive) {
 			r.endProposal() // its copy need not be given up after all
@@ -202,13 +203,13 @@ func (r *recoverer) endProposal() {
 }
 
 func (r *recoverer) onPrepare(from topology.NodeID, p prepare) {
-	if m := r.member.state(); m.id == p.id && m.appends == p.appends && p.term > r.member.promised() {
+	if m := r.member.state(); m.id == p.id && m.appends == p.appends && p.term > r.proof.promised() {
 		r.member.takeNewID()
 		r.attempt.term = p.term
 		if p.behind {
-			r.member.forfeitProof()
+			r.proof.forfeit()
 		}
-		r.member.promiseTerm(p.term, from, p.lives)
+		r.proof.promiseTerm(p.term, from, p.lives)
 		// The others may then go on without this member, which would never learn that the slot is filled.
 		if p.fills {
 			r.member.noteInterrupted()
@@ -223,7 +224,7 @@ func (r *recoverer) onPrepare(from topology.NodeID, p prepare) {
 	}
 	// A recovery needs a majority that can write, and their disks are enough to tell any later one of this term.
 	// A member that has hung since it was counted among those must not promise from memory.
-	if p.hung && !r.member.mementoMayOutlastReboot() {
+	if p.hung && !r.proof.kept.mayOutlastReboot() {
 		reply()
 	} else {
 		r.member.afterWrites(reply)

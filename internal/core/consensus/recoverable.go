@@ -10,7 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// recoverable is all that a recoverer may know of its member, and all that it may do to it.
+// recoverable is all that a recoverer may know of its member and do to it, apart from its proof.
 type recoverable interface {
 	state() memberState
 	// answer is what the member says to a probe, and answers has the latest from each of the others.
@@ -21,14 +21,9 @@ type recoverable interface {
 	loggedVoters() recovery.Voters
 	Alone() bool
 
-	// A promise takes a new ID, and records a term in the memento and in the log.
+	// A promise takes a new ID, and is sent once it is on the disk.
 	takeNewID()
-	promised() uint64
-	promiseTerm(term uint64, proposer topology.NodeID, lives []uint64)
-	forfeitProof()
 	noteInterrupted()
-	mementoIsSaved() bool
-	mementoMayOutlastReboot() bool
 	afterWrites(func())
 
 	// These are for a log that has an in-sync set (in_sync.go).
@@ -70,10 +65,8 @@ func (g recoverableGroup) answers() map[topology.NodeID]recovery.Answer {
 	return g.member.rejoin.answers
 }
 
-func (g recoverableGroup) noteInterrupted()              { g.upToDate = false }
-func (g recoverableGroup) mementoIsSaved() bool          { return g.kept.saved() }
-func (g recoverableGroup) mementoMayOutlastReboot() bool { return g.kept.mayOutlastReboot() }
-func (g recoverableGroup) afterWrites(then func())       { g.writes.after(then) }
+func (g recoverableGroup) noteInterrupted()        { g.upToDate = false }
+func (g recoverableGroup) afterWrites(then func()) { g.writes.after(then) }
 
 func (g recoverableGroup) excusals() recovery.Excusals { return g.member.inSync.excusals }
 func (g recoverableGroup) excuseAbsent(poll recovery.Poll) {

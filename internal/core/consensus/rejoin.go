@@ -92,22 +92,22 @@ func (g *Group) Rejoined() bool { return g.member.rejoin.finished }
 func (g *Group) answer() recovery.Answer {
 	m := g.member
 	a := recovery.Answer{
-		ID: m.id, Appends: m.appends, Promised: g.promised(), MapVersion: g.config.Version,
+		ID: m.id, Appends: m.appends, Promised: g.proof.promised(), MapVersion: g.config.Version,
 		Last: g.log.Last(), Applied: g.applied, Leads: m.leader == g.self, Led: m.leader != topology.Nobody,
 		Disk: g.ownDisk(), Damaged: g.damaged(), Trusted: g.Trusted(), Interrupted: !g.upToDate, Copying: g.copying() || g.stranded, Logged: g.loggedVoters(),
 	}
-	a.Life, a.History, a.PromisedWith = g.memento.life, g.loggedHistory(), g.promisedWith()
+	a.Life, a.History, a.PromisedWith = g.proof.memento.life, g.loggedHistory(), g.proof.promisedWith()
 	a.Host = g.HostID
 	a.Strikes = g.strikes()
 	a.Check = g.diskCheck.result()
-	a.MustWrite = g.kept.mayOutlastReboot()
+	a.MustWrite = g.proof.kept.mayOutlastReboot()
 	a.Register, a.Registers = g.register.known()
 	a.Registers = a.Registers && g.register.servesOthers()
 	if g.config.SeenUncleanTerm != nil {
 		a.SeenUncleanTerm = g.config.SeenUncleanTerm()
 	}
-	a.RivalAt = g.rivalAt()
-	a.PromisedTo, a.UnlistedThrough = g.promisedTo(), g.memento.unlistedThrough
+	a.RivalAt = g.proof.rivalAt()
+	a.PromisedTo, a.UnlistedThrough = g.proof.promisedTo(), g.proof.memento.unlistedThrough
 	a.Filled = g.filled()
 	a.Backlog, a.Near = g.backlog(), g.log.Within(g.applied.Index, g.ChunkBytes)
 	a.Base = g.log.Base().Index
@@ -142,8 +142,8 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 			g.fetch(from)
 		}
 	case a.Leads && !g.Peers.Hung(g.self):
-		if a.Refutes(g.memento.life, g.log.Last()) {
-			g.forfeitProof()
+		if a.Refutes(g.proof.memento.life, g.log.Last()) {
+			g.proof.forfeit()
 		}
 		if g.copiesBeforeJoining(a) {
 			g.copyLoneVoter(from)
@@ -155,7 +155,7 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 
 func (g *Group) askToJoin(leader topology.NodeID, seat uint64) {
 	switch source, wanted := g.source(); {
-	case seat == 0 || !g.kept.saved():
+	case seat == 0 || !g.proof.kept.saved():
 	case machineOf(seat) != g.self && g.exhausted(): // it would take a working member's vote, only to sit out
 	case machineOf(seat) != g.self && wanted:
 		if g.Peers.Room(g.self) == peers.Ample && g.startDownload(source, 0) {
@@ -164,7 +164,7 @@ func (g *Group) askToJoin(leader topology.NodeID, seat uint64) {
 	case machineOf(seat) != g.self && g.log.Last() == raftlog.Genesis && slices.ContainsFunc(g.neighbours, g.unheard):
 	case machineOf(seat) != g.self && g.config.Spares != nil && g.config.Spares(machineOf(seat)):
 	default:
-		g.send(leader, joinMessage, join{old: seat, new: g.member.id, life: g.memento.life, host: g.HostID}.encode)
+		g.send(leader, joinMessage, join{old: seat, new: g.member.id, life: g.proof.memento.life, host: g.HostID}.encode)
 	}
 }
 

@@ -382,7 +382,8 @@ func (g *Group) install(snapshot mark, from *download) {
 		m.election.vote = raft.None
 	}
 	m.appends++
-	g.noteWritten(snapshot.applied)
+	g.asidesAtChange = g.Asides()
+	g.proof.noteWritten(snapshot.applied)
 	g.log.Reset(snapshot.applied, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
 	g.noteWhenDurable()
 	g.writes.after(func() { g.discard(old) })
