@@ -242,7 +242,7 @@ func (r *run) readBack(ctx context.Context, outcome *report.Report) {
 		return
 	}
 	outcome.Wrong.Add(wrong...)
-	fmt.Fprintf(r.progress, "Read back %d keys in every region in %.1fs, and left out %d carts with a write in doubt.\n",
+	fmt.Fprintf(r.progress, "Read back %d keys in every region in %.1fs, of which %d were carts with a write in doubt.\n",
 		keys, time.Since(started).Seconds(), r.shop.CartsInDoubt())
 }
 

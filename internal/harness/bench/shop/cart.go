@@ -2,6 +2,7 @@ package shop
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/quayside/tidemark/internal/model/command"
@@ -12,9 +13,22 @@ import (
 type cart struct {
 	// lines has the version of each field, whose name is its index.
 	lines []uint64
-	// inDoubt is set for good by a write that may land at any later time.
-	inDoubt bool
-	changed bool // by an acknowledged write
+	// doubtful is the writes that may land at any later time. A cart that has any is no longer exact.
+	doubtful []lineWrite
+	changed  bool // by an acknowledged write
+}
+
+// lineWrite gives one line a version, or removes it.
+type lineWrite struct {
+	line    int
+	version uint64
+}
+
+func (c *cart) inDoubt() bool { return len(c.doubtful) > 0 }
+
+// mayHave reports whether a line may end with a version: that of its last acknowledged write, or of one in doubt.
+func (c *cart) mayHave(line int, version uint64) bool {
+	return c.lines[line] == unknown || c.lines[line] == version || slices.Contains(c.doubtful, lineWrite{line, version})
 }
 
 const (
@@ -56,7 +70,7 @@ func (p *page) sawCart(value resp.Value) {
 		p.wrong(checkValue, "got %.60v", value)
 		return
 	}
-	if !p.ordered() || p.shopper.cart.inDoubt {
+	if !p.ordered() || p.shopper.cart.inDoubt() {
 		return
 	}
 	for line, version := range found {
@@ -94,7 +108,7 @@ func (p *page) changeCart() {
 	p.line = p.random.IntN(len(lines))
 	p.about("cart", p.shopper.user)
 	p.field = strconv.AppendInt(p.field[:0], int64(p.line), 10)
-	change := request{level: command.Causal, write: true, then: (*page).changedCart, otherwise: (*page).cartWriteFailed}
+	change := request{level: command.Causal, write: true, then: (*page).changedCart, otherwise: (*page).changeFailed}
 	if p.random.IntN(4) > 0 && lines[p.line] != absent {
 		p.written = absent
 		p.send(change, "HDEL", p.field)
@@ -110,9 +124,15 @@ func (p *page) changedCart(resp.Value) {
 	p.readCart()
 }
 
+func (p *page) changeFailed(inDoubt bool) {
+	if inDoubt {
+		p.shopper.cart.doubtful = append(p.shopper.cart.doubtful, lineWrite{p.line, p.written})
+	}
+}
+
 func (p *page) clearCart() {
 	p.about("cart", p.shopper.user)
-	p.send(request{level: command.Causal, write: true, then: (*page).clearedCart, otherwise: (*page).cartWriteFailed}, "DEL")
+	p.send(request{level: command.Causal, write: true, then: (*page).clearedCart, otherwise: (*page).clearFailed}, "DEL")
 }
 
 func (p *page) clearedCart(resp.Value) {
@@ -121,6 +141,11 @@ func (p *page) clearedCart(resp.Value) {
 	p.readCart()
 }
 
-func (p *page) cartWriteFailed(inDoubt bool) {
-	p.shopper.cart.inDoubt = p.shopper.cart.inDoubt || inDoubt
+func (p *page) clearFailed(inDoubt bool) {
+	if !inDoubt {
+		return
+	}
+	for line := range p.shopper.cart.lines {
+		p.shopper.cart.doubtful = append(p.shopper.cart.doubtful, lineWrite{line, absent})
+	}
 }

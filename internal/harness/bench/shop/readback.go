@@ -41,10 +41,10 @@ func (s *Shop) ReadBack(ctx context.Context, patience time.Duration) (keys int, 
 	return len(expected), wrong, err
 }
 
-// CartsInDoubt counts the carts that ReadBack leaves out, because a write to them may still land.
+// CartsInDoubt counts the carts that have a write in doubt. ReadBack allows either outcome of such a write.
 func (s *Shop) CartsInDoubt() (count int) {
 	for _, each := range s.shoppers {
-		if each != nil && each.cart.inDoubt {
+		if each != nil && each.cart.inDoubt() {
 			count++
 		}
 	}
@@ -61,8 +61,8 @@ func (s *Shop) expectations() (expected []expectation) {
 		}
 	}
 	for user, each := range s.shoppers {
-		if each != nil && each.cart.changed && !each.cart.inDoubt {
-			expected = append(expected, expectCart(s.key(nil, "cart", user), each.cart.lines))
+		if each != nil && (each.cart.changed || each.cart.inDoubt()) {
+			expected = append(expected, expectCart(s.key(nil, "cart", user), &each.cart))
 		}
 		if each != nil && len(each.messages) > 0 {
 			expected = append(expected, expectMessages(s.key(nil, "thread", user), each.messages))
@@ -84,14 +84,14 @@ func expectVersion(key []byte, least uint64) expectation {
 	}}
 }
 
-func expectCart(key []byte, lines []uint64) expectation {
+func expectCart(key []byte, written *cart) expectation {
 	return expectation{verb: "HGETALL", key: key, fault: func(value resp.Value) string {
-		found := make([]uint64, len(lines))
+		found := make([]uint64, len(written.lines))
 		if !readLines(found, key, value) {
 			return fmt.Sprintf("is %.60v", value)
 		}
-		for line, version := range lines {
-			if version != unknown && version != found[line] {
+		for line, version := range written.lines {
+			if !written.mayHave(line, found[line]) {
 				return fmt.Sprintf("has version %d in line %d, not %d (0 is absent)", found[line], line, version)
 			}
 		}
