@@ -56,8 +56,10 @@ type spans struct {
 	// folding is those of held that lie over the table. It decides what is discarded, so it must follow from the header
 	// alone, and be the same in a replica that has just been restored.
 	folding []*heldSpan
-	// lastStep is no part of the replicated state.
+	// The rest is no part of the replicated state.
 	lastStep FoldStep
+	// expectedLeap is the time to which the log's next entry will switch, as far as it has been looked at, or zero.
+	expectedLeap hlc.Timestamp
 }
 
 // spansHeader is spans' share of the header, from version.Third on.

@@ -68,14 +68,18 @@ func (s *streams) beginForecast() {
 
 // eachAdmitted visits the deltas of the hidden writes that the entry will reveal once its preamble, or one of its
 // commands, has brought this frontier. It leaves out those that it has visited since beginForecast.
-func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(delta wire.Reader) (more bool)) {
+// Leap is the past to which the entry will have switched by then, or zero.
+func (s *streams) eachAdmitted(frontier, leap hlc.Vector, visit func(delta wire.Reader) (more bool)) {
 	f := &s.forecast
-	admitted := s.admitting(frontier).Join(f.admitted)
+	admitted := s.admitting(frontier).Join(leap).Join(f.admitted)
 	if admitted == f.admitted {
 		return
 	}
 	f.admitted = admitted
 	for _, origin := range s.region.Others() {
+		if s.positions[origin].Closed < leap[origin] { // its spans will stand for all that it hides
+			continue
+		}
 		s.queues[origin].Read(f.through[origin], func(stamp hlc.Timestamp, record []byte) bool {
 			r := wire.NewReader(record)
 			if f.writes[origin] == mostRevealedInEntry || !decodeStreamed(r).vector.Without(s.region).Within(admitted) {

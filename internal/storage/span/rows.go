@@ -47,6 +47,7 @@ type Rows struct {
 	ahead     [][]byte // the blocks from aheadFrom on
 	aheadFrom int
 	reading   bool
+	awaiting  []func() // for the end of that
 }
 
 // New returns an empty span that will live in space.
@@ -176,6 +177,14 @@ func (r *Rows) AtHand(key []byte, block int) bool {
 
 // inMemory returns a block, or nil if only the disk has it.
 func (r *Rows) inMemory(block int) []byte {
+	if content := r.held(block); content != nil {
+		return content
+	}
+	return r.fetched[block]
+}
+
+// held is inMemory without the blocks that were read for single keys.
+func (r *Rows) held(block int) []byte {
 	if content := r.kept[block]; content != nil {
 		return content
 	}
@@ -185,7 +194,7 @@ func (r *Rows) inMemory(block int) []byte {
 	if block >= r.aheadFrom && block < r.aheadFrom+len(r.ahead) {
 		return r.ahead[block-r.aheadFrom]
 	}
-	return r.fetched[block]
+	return nil
 }
 
 // InMemory reports whether Block would not wait for the disk.
@@ -203,30 +212,21 @@ func (r *Rows) Block(block int) []byte {
 	return content
 }
 
-func (r *Rows) addFetched(block int, content []byte) {
-	if r.fetched[block] != nil {
-		return
-	}
+// addFetched keeps some consecutive blocks. It makes room first, so that they do not push out one another.
+func (r *Rows) addFetched(first int, blocks ...[]byte) {
 	for r.fetchedBytes > mostFetchedBytes {
 		oldest := r.fetchOrder[0]
 		r.fetchOrder = r.fetchOrder[1:]
 		r.fetchedBytes -= len(r.fetched[oldest])
 		delete(r.fetched, oldest)
 	}
-	r.fetched[block] = content
-	r.fetchOrder = append(r.fetchOrder, block)
-	r.fetchedBytes += len(content)
-}
-
-// Fetch reads a block that is not in memory without holding up the core, and then calls done. It only saves time.
-func (r *Rows) Fetch(store disk.Store, block int, done func()) {
-	var content []byte
-	store.ReadLater(func() { content, _ = r.space.Get(r.rowKey(blockRows, block)) }, func() {
-		if len(content) > 0 { // or else the span has been deleted
-			r.addFetched(block, content)
+	for offset, content := range blocks {
+		if block := first + offset; r.fetched[block] == nil {
+			r.fetched[block] = content
+			r.fetchOrder = append(r.fetchOrder, block)
+			r.fetchedBytes += len(content)
 		}
-		done()
-	})
+	}
 }
 
 // ReadLater calls done, in a later event, with about mostBytes of the blocks from one on. There is at least one,
@@ -281,5 +281,18 @@ func (r *Rows) ReadAhead(store disk.Store, from int) {
 		r.reading = false
 		passed := r.aheadFrom + len(r.ahead) - next
 		r.ahead = append(r.ahead, blocks[min(passed, len(blocks)):]...)
+		awaiting := r.awaiting
+		r.awaiting = nil
+		for _, done := range awaiting {
+			done()
+		}
 	})
+}
+
+// AwaitAhead reports whether ReadAhead has a read under way, and if so calls done when that ends.
+func (r *Rows) AwaitAhead(done func()) (reading bool) {
+	if r.reading {
+		r.awaiting = append(r.awaiting, done)
+	}
+	return r.reading
 }

@@ -24,10 +24,6 @@ func (t *Table) RoomAhead() int {
 // Expect starts to fetch what a write to a key is about to need. Of a large collection only the caller can tell
 // that. It then returns a record that avoids the disk, to be used as the write will and then told to ExpectMissed.
 func (t *Table) Expect(store disk.Store, key []byte) (large *Record) {
-	t.expectBlocks(store, key)
-	if !t.Partial() {
-		return nil
-	}
 	lacks, large := t.lacksForWrite(key)
 	if !lacks {
 		return large
@@ -43,7 +39,6 @@ func (t *Table) Expect(store disk.Store, key []byte) (large *Record) {
 // Foresee is Expect for a write that will be applied later, and that no request waits for yet.
 // Few of these fetches go on at once, so that the others do not queue behind them.
 func (t *Table) Foresee(store disk.Store, key []byte) {
-	t.expectBlocks(store, key)
 	if !t.Foresees() {
 		return
 	}
@@ -61,7 +56,6 @@ func (t *Table) Foresees() bool {
 // ExpectForeseen is Expect for one of many writes that have come due. Their fetches still go a few at a time.
 // It is only for the inside of Await.
 func (t *Table) ExpectForeseen(store disk.Store, key []byte) (large *Record) {
-	t.expectBlocks(store, key)
 	t.noteDue(key)
 	lacks, large := t.lacksForWrite(key)
 	if lacks && t.join(store, turn{foreseen: true, due: true}, key, false, t.awaiting.done) {
@@ -76,6 +70,9 @@ func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
 	}
 	record, cached := t.cached(key, getting)
 	t.Charge(1, len(key)+len(t.working.packed))
+	if t.folding.mayLackBlocks(key, record.mark) {
+		return true, nil
+	}
 	if !cached {
 		return t.mayStore(key), nil
 	}

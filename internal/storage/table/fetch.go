@@ -63,15 +63,15 @@ type fetcher struct {
 
 // FetchForWrite is FetchFor without a Redis stream's entries, none of which a new one needs.
 func (t *Table) FetchForWrite(store disk.Store, user string, key []byte, done func()) {
-	t.fetchFolded(store, user, key, false, done)
+	t.fetch(store, user, key, false, done)
 }
 
 // FetchFor is Fetch in a user's turn.
 func (t *Table) FetchFor(store disk.Store, user string, key []byte, done func()) {
-	t.fetchFolded(store, user, key, true, done)
+	t.fetch(store, user, key, true, done)
 }
 
-// Fetch reads a key into the cache without holding up the core, and then calls
+// Fetch reads a key into the cache, with whatever its layers have on disk, without holding up the core. It then calls
 // done. It only saves time: the key may be evicted again, or not be kept at all.
 func (t *Table) Fetch(store disk.Store, key []byte, done func()) { t.FetchFor(store, "", key, done) }
 
@@ -81,7 +81,7 @@ func (t *Table) Prefetch(store disk.Store, user string, key []byte, forRead bool
 		return
 	}
 	if (forRead && !t.Cached(key)) || !t.Knows(key) {
-		t.fetchFolded(store, user, key, forRead, func() {})
+		t.fetch(store, user, key, forRead, func() {})
 	}
 }
 
@@ -225,9 +225,15 @@ func (f *pendingFetch) start(own *fetcher) {
 	c.fetchingBytes += f.room
 	c.fetched++
 	fetched, size, durable := &Record{key: []byte(f.key)}, 0, t.durable
+	lookups := t.folding.beginLookups(fetched.key)
 	f.store.ReadLater(func() {
-		if size = fetched.read(t.space, f.entriesToo); size > f.room {
+		size = fetched.read(t.space, f.entriesToo)
+		for _, lookup := range lookups {
+			size += lookup.Read()
+		}
+		if size > f.room {
 			fetched = nil
+			lookups = nil
 		}
 	}, func() {
 		const smoothing = 8
@@ -254,6 +260,7 @@ func (f *pendingFetch) start(own *fetcher) {
 		if t.durable == durable && t.open() {
 			t.searches.note(&fetched.head)
 			t.adopt(fetched)
+			t.finishLookups(fetched.key, lookups)
 		}
 		delete(t.fetches, f.key)
 		if f.ahead {

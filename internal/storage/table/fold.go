@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"slices"
 	"sync/atomic"
 
@@ -36,7 +35,6 @@ type folding struct {
 	// lastMark is what a key bears once it has been folded from all of them.
 	lastMark uint64
 	shared   atomic.Pointer[layerSet] // nil if there are none
-	fetches  map[string][]func()      // by key, those who wait for its blocks
 
 	// Reused from one key to the next.
 	fragments []span.Fragment
@@ -78,9 +76,6 @@ func (t *Table) SetLayers(layers []*Layer) {
 		f.shared.Store(nil)
 		return
 	}
-	if f.fetches == nil {
-		f.fetches = map[string][]func(){}
-	}
 	f.lastMark++
 	var set layerSet
 	for _, layer := range layers {
@@ -110,7 +105,7 @@ func (t *Table) pending(key []byte, mark uint64) (pending, onDisk bool) {
 	for _, layer := range t.folding.layers {
 		block, found := layer.find(key, mark)
 		pending = pending || found
-		onDisk = onDisk || (found && !layer.Rows.InMemory(block))
+		onDisk = onDisk || (found && !layer.Rows.InMemoryFor(key, block))
 	}
 	return pending, onDisk
 }
@@ -126,7 +121,7 @@ func (t *Table) fold(record *Record) {
 		if !pending {
 			continue
 		}
-		if !layer.Rows.InMemory(block) {
+		if !layer.Rows.InMemoryFor(record.key, block) {
 			t.cache.waits++
 		}
 		f.fragments = layer.Rows.AppendCells(f.fragments[:0], record.key, block)
@@ -233,77 +228,51 @@ func (t *Table) awaitsBlocks(key []byte) bool {
 	return onDisk
 }
 
-// expectBlocks starts to fetch any blocks that a key needs.
-func (t *Table) expectBlocks(store disk.Store, key []byte) {
-	if !t.folding.mayReadDisk() || !t.MayExpect() {
-		return
-	}
-	awaits := t.awaitsBlocks(key)
-	t.Charge(1, len(t.working.packed))
-	switch {
-	case !awaits || len(t.folding.fetches) >= mostFetches:
-	case t.awaiting == nil:
-		t.fetchBlocks(store, key, func() {})
-	default:
-		t.awaiting.fetches++
-		t.fetchBlocks(store, key, t.awaiting.done)
-	}
-}
-
-// fetchFolded is fetch, after any blocks that the key needs.
-func (t *Table) fetchFolded(store disk.Store, user string, key []byte, entriesToo bool, done func()) {
-	if !t.awaitsBlocks(key) {
-		t.fetch(store, user, key, entriesToo, done)
-		return
-	}
-	key = bytes.Clone(key)
-	t.fetchBlocks(store, key, func() {
-		if t.cache.tables[t.owner] != t || t.Cached(key) {
-			done()
-		} else {
-			t.fetch(store, user, key, entriesToo, done)
-		}
+// mayLackBlocks is awaitsBlocks for a fold that comes in a later event.
+func (f *folding) mayLackBlocks(key []byte, mark uint64) bool {
+	return f.mayReadDisk() && slices.ContainsFunc(f.layers, func(layer *Layer) bool {
+		block, pending := layer.find(key, mark)
+		return pending && !layer.Rows.HeldFor(key, block)
 	})
 }
 
-// fetchBlocks reads a key's blocks without holding up the core, folds the key if it then can, and calls done.
-func (t *Table) fetchBlocks(store disk.Store, key []byte, done func()) {
-	f := &t.folding
-	waiting, begun := f.fetches[string(key)]
-	if !begun && len(f.fetches) >= mostFetches {
-		done()
-		return
-	}
-	f.fetches[string(key)] = append(waiting, done)
-	if begun {
-		return
-	}
-	key = bytes.Clone(key)
-	remaining := 1
-	finishOne := func() {
-		remaining--
-		if remaining == 0 {
-			t.blocksFetched(key)
-		}
-	}
-	mark := t.Known(key).mark
+// beginLookups returns the reads that a fetch must make besides that of the key's rows. The key's mark is no help,
+// since the cache may lose it meanwhile.
+func (f *folding) beginLookups(key []byte) (lookups []*span.Lookup) {
 	for _, layer := range f.layers {
-		block, pending := layer.find(key, mark)
-		if pending && !layer.Rows.InMemory(block) {
-			remaining++
-			layer.Rows.Fetch(store, block, finishOne)
+		block, pending := layer.find(key, 0)
+		if !pending {
+			continue
+		}
+		if lookup := layer.Rows.BeginLookup(key, block); lookup != nil {
+			lookups = append(lookups, lookup)
 		}
 	}
-	finishOne()
+	return lookups
 }
 
-func (t *Table) blocksFetched(key []byte) {
-	if t.cache.tables[t.owner] == t {
+// finishLookups folds a key that has just been fetched. Its blocks would not stay in memory until it is used.
+func (t *Table) finishLookups(key []byte, lookups []*span.Lookup) {
+	for _, lookup := range lookups {
+		lookup.Finish()
+	}
+	if len(lookups) > 0 {
 		t.Peek(key)
 	}
-	waiting := t.folding.fetches[string(key)]
-	delete(t.folding.fetches, string(key))
-	for _, done := range waiting {
-		done()
+}
+
+// NextBlock returns the first of a layer's blocks that has not been passed. It may wait for the disk.
+func (t *Table) NextBlock(layer *Layer) []byte {
+	if !layer.Rows.InMemory(layer.Passed) {
+		t.cache.waits++
+	}
+	return layer.Rows.Block(layer.Passed)
+}
+
+// ExpectAhead has the present Await wait for the blocks that follow those which a layer's owner has passed.
+func (t *Table) ExpectAhead(store disk.Store, layer *Layer) {
+	layer.Rows.ReadAhead(store, layer.Passed)
+	if layer.Rows.AwaitAhead(t.awaiting.done) {
+		t.awaiting.fetches++
 	}
 }
