@@ -103,6 +103,11 @@ A lane that reads a key itself waits a millisecond or two, and so does every log
 
 No heal has been run from its start with all four remedies.
 
+### What is still to be asked
+
+Processes on one machine reproduce the stall, but at a thirtieth of the rate, on one disk, and with spans of a few seconds' worth of the real ones. They cannot show whether a
+region whose machines each have their own disk, and 30 shards, takes ten minutes' writes while it serves. Nine machines can. If they do, the 36 are run again.
+
 ### Two machines at once, with in-sync sets
 
 At 630,000 a second, [in-sync sets](in-sync-sets.md) cost nothing that showed through the noise. Two neighbours in us then lost their power together, for 22 s. They shared twenty shards.
