@@ -54,7 +54,7 @@ func TestALaterRecoveryOutranksOneThatWasNeverHeardOf(t *testing.T) {
 		s.Sleep(290 * time.Millisecond) // they first listen for the other regions
 		first.StickDisk(200 * time.Millisecond)
 		s.Sleep(190 * time.Millisecond)
-		s.expect(s.counter(us, "foundings") == 1 && first.Status().Counters["foundings"] == 1, "%v has not bootstrapped", first)
+		s.expect(s.counter(us, "foundings") == 1 && first.Status().Counters["foundings"] == 1, "%v has not recovered", first)
 		healFirst := s.isolate(first)
 		s.Sleep(100 * time.Millisecond)
 		setSkew(0)

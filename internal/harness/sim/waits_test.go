@@ -161,7 +161,7 @@ func TestAStrikeUnblocksAGroupWhoseSecondMemberIsLeaving(t *testing.T) {
 		s.strike(dead)
 		s.strike(newcomer)
 		s.servesSoon(stayer, "SET k v")
-		s.expect(s.counter(us, "foundings") < 10, "%d bootstraps", s.counter(us, "foundings"))
+		s.expect(s.counter(us, "foundings") < 10, "%d recoveries", s.counter(us, "foundings"))
 		dead.Start()
 		newcomer.Start()
 	})

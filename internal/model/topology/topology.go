@@ -65,7 +65,7 @@ type Shard struct {
 // Map is the layout of a cluster. Only a Clone may be changed.
 type Map struct {
 	Version uint64 `json:"version,omitempty"`
-	// Recoveries has the terms of the bootstraps, of the log that agrees on the map, which may
+	// Recoveries has the terms of the recoveries, of the log that agrees on the map, which may
 	// have lost entries and which this map comes after. The latest is first, and the oldest are forgotten.
 	Recoveries []uint64 `json:"recoveries,omitempty"`
 	// Renumbered means that the map differs from the founding one only in its version.

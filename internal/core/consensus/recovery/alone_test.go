@@ -55,14 +55,14 @@ func TestWhoMayGoAlone(t *testing.T) {
 
 func TestAMajorityDoesNotGoOnWithoutAVoterThatMayBeAlone(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"rebooted, vacant back, proven; isolated", "bootstrap by 0 with [0 1 2]"},
+		{"rebooted, vacant back, proven; isolated", "recover by 0 with [0 1 2]"},
 		{"rebooted, marked back ahead, proven; isolated", "await regions, trustable"},
 		{"empty, marked back ahead, proven; isolated", "await regions"},
 		{"off, marked back ahead, proven; isolated", "await regions"},
-		{"rebooted, marked back ahead, proven; away", "bootstrap by 1 with [0 1 2], founds: true"},
+		{"rebooted, marked back ahead, proven; away", "recover by 1 with [0 1 2], unclean: true"},
 		{"absent, lone ahead, proven", "await [0]"},
 		{"absent, joined ahead, proven", "await [0]"},
-		{"lone back ahead, marked, absent; isolated", "bootstrap by 0 with [0 1]"},
+		{"lone back ahead, marked, absent; isolated", "recover by 0 with [0 1]"},
 	})
 }
 

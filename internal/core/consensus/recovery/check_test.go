@@ -15,10 +15,10 @@ func TestAQuorumThatLacksASentWriteHasGoneBack(t *testing.T) {
 		{"proven lacking, empty, rebooted lacking", "await [1 2], their disks"},
 		{"trusted lacking, trusted lacking, trusted ahead", "await [0 1], their disks"},
 		// One disk may lag, and one may be lost.
-		{"rebooted ahead, rebooted ahead, rebooted lacking", "bootstrap by 0 with [0 1 2], doubt 2 of [0 1 2]"},
-		{"rebooted ahead, empty, rebooted lacking", "bootstrap by 0 with [0 1 2], doubt 2 of [0 2]"},
-		{"rebooted ahead, proven lacking, rebooted lacking", "bootstrap by 0 with [0 1 2], doubt 1 of [0]"},
-		{"rebooted lacking waived, rebooted lacking waived, rebooted lacking", "bootstrap by 0 with [0 1 2], doubt 2 of []"},
+		{"rebooted ahead, rebooted ahead, rebooted lacking", "recover by 0 with [0 1 2], doubt 2 of [0 1 2]"},
+		{"rebooted ahead, empty, rebooted lacking", "recover by 0 with [0 1 2], doubt 2 of [0 2]"},
+		{"rebooted ahead, proven lacking, rebooted lacking", "recover by 0 with [0 1 2], doubt 1 of [0]"},
+		{"rebooted lacking waived, rebooted lacking waived, rebooted lacking", "recover by 0 with [0 1 2], doubt 2 of []"},
 	})
 }
 
@@ -27,12 +27,12 @@ func TestAWaitForLostDisksAlsoNamesAMemberThatLacksASentWrite(t *testing.T) {
 		{"empty, empty, rebooted lacking", "await [0 1 2], their disks"},
 		{"empty, empty, rebooted", "await [0 1], their disks"},
 		{"empty, empty, proven lacking", "await [0 1], their disks"},
-		{"empty waived, empty waived, rebooted lacking", "bootstrap by 2 with [0 1 2], doubt 2 of [2]"},
+		{"empty waived, empty waived, rebooted lacking", "recover by 2 with [0 1 2], doubt 2 of [2]"},
 	})
 	for description, want := range map[string]string{
 		"empty, empty, rebooted":       "await [0 1 2], their disks",
-		"rebooted, empty, rebooted":    "bootstrap by 0 with [0 1 2], doubt 2 of [0 2]",
-		"rebooted, rebooted, rebooted": "bootstrap by 0 with [0 1 2], doubt 2 of [0 1 2]",
+		"rebooted, empty, rebooted":    "recover by 0 with [0 1 2], doubt 2 of [0 2]",
+		"rebooted, rebooted, rebooted": "recover by 0 with [0 1 2], doubt 2 of [0 1 2]",
 	} {
 		poll := pollOf(description)
 		for _, m := range poll.Members {
@@ -48,8 +48,8 @@ func TestNoUncleanRecoveryComesBeforeTheChecks(t *testing.T) {
 	expectDecisions(t, [][2]string{
 		{"rebooted, rebooted, rebooted asking", "await regions, trustable"},
 		{"rebooted, rebooted, rebooted unsure", "await siblings"},
-		{"proven asking unsure, proven asking, rebooted asking unsure", "bootstrap by 0 with [0 1 2]"},
-		{"empty asking, empty asking, empty asking", "bootstrap by 0 with [0 1 2], doubt 2 of []"},
+		{"proven asking unsure, proven asking, rebooted asking unsure", "recover by 0 with [0 1 2]"},
+		{"empty asking, empty asking, empty asking", "recover by 0 with [0 1 2], doubt 2 of []"},
 	})
 }
 
@@ -57,9 +57,9 @@ func TestOneSuspectDiskHoldsThoseBesideIt(t *testing.T) {
 	expectDecisions(t, [][2]string{
 		{"rebooted suspect, rebooted, rebooted", "await [0 1 2], their disks"},
 		{"rebooted suspect, rebooted, proven", "await [0 1], their disks"},
-		{"rebooted suspect, proven, proven", "bootstrap by 0 with [0 1 2]"},
+		{"rebooted suspect, proven, proven", "recover by 0 with [0 1 2]"},
 		{"rebooted, rebooted named, rebooted named", "await [1 2], their disks, trustable"},
-		{"rebooted, rebooted, rebooted named", "bootstrap by 0 with [0 1 2], doubt 2 of [0 1 2]"},
+		{"rebooted, rebooted, rebooted named", "recover by 0 with [0 1 2], doubt 2 of [0 1 2]"},
 	})
 }
 

@@ -116,7 +116,7 @@ type Decision struct {
 	// InSync means that it may only because of an in-sync set, whose arbiters must first grant that.
 	Alone, InSync bool
 	Doubt         Doubt
-	// Unclean means that the recovery is an unclean recovery. It must then be entered in the register, which must still be Register.
+	// Unclean means that the recovery is unclean. It must then be entered in the register, which must still be Register.
 	Unclean  bool
 	Register Register
 	// GivenUp lists the struck machines that may hold the only copy of an entry.

@@ -108,7 +108,7 @@ func pollOf(description string) Poll {
 }
 
 func describe(d Decision) string {
-	text := [...]string{"elect", "bootstrap", "await", "await regions", "await emptying", "take leftover", "await siblings"}[d.Action]
+	text := [...]string{"elect", "recover", "await", "await regions", "await emptying", "take leftover", "await siblings"}[d.Action]
 	if d.Action == Recover {
 		var machines []topology.NodeID
 		for _, m := range d.Participants {
@@ -136,7 +136,7 @@ func describe(d Decision) string {
 	}
 	// A doubt that no word has ended always makes an unclean recovery.
 	if d.Action == Recover && d.Unclean != !left(d.Doubt, d.Participants).None() {
-		text += fmt.Sprint(", founds: ", d.Unclean)
+		text += fmt.Sprint(", unclean: ", d.Unclean)
 	}
 	return text
 }
@@ -156,27 +156,27 @@ func TestAGroupThatCanElectIsLeftToIt(t *testing.T) {
 		{"voting, voting ahead, empty", "elect"},
 		{"voting led, proven, absent", "elect"},
 		{"voting, voting slow, absent", "elect"},
-		{"voting, voting slow, rebooted", "bootstrap by 0 with [0 1 2]"},
+		{"voting, voting slow, rebooted", "recover by 0 with [0 1 2]"},
 		{"unmoved voting, absent, empty, unmoved voting slow", "elect"}, // the third is the newcomer of a move
-		{"voting, voting hung led, proven", "bootstrap by 0 with [0 2]"},
+		{"voting, voting hung led, proven", "recover by 0 with [0 2]"},
 		{"vacant voting, vacant voting, absent", "elect"},
-		{"voting, proven, absent", "bootstrap by 0 with [0 1]"},
+		{"voting, proven, absent", "recover by 0 with [0 1]"},
 	})
 }
 
 func TestAProvenMajorityNeedsNobodyElse(t *testing.T) {
 	const five, four = "proven, proven, proven, proven, proven", "proven, proven, proven, proven"
 	expectDecisions(t, [][2]string{
-		{"proven, proven, absent; isolated", "bootstrap by 0 with [0 1]"},
-		{"proven, ahead, absent", "bootstrap by 1 with [0 1]"},
-		{"slow, proven, absent", "bootstrap by 1 with [0 1]"},
-		{"empty, proven, proven; isolated", "bootstrap by 1 with [0 1 2]"},
-		{"rebooted ahead, proven, proven", "bootstrap by 1 with [0 1 2]"},
+		{"proven, proven, absent; isolated", "recover by 0 with [0 1]"},
+		{"proven, ahead, absent", "recover by 1 with [0 1]"},
+		{"slow, proven, absent", "recover by 1 with [0 1]"},
+		{"empty, proven, proven; isolated", "recover by 1 with [0 1 2]"},
+		{"rebooted ahead, proven, proven", "recover by 1 with [0 1 2]"},
 		{"proven, absent, absent", "await [1 2]"},
 		{"proven, rebooted, absent", "await [2], trustable"},
 		{"proven, empty, absent", "await [2]"},
 		{"proven, behind, absent", "await [2]"},
-		{five + ", absent, absent, absent, absent", "bootstrap by 0 with [0 1 2 3 4]"},
+		{five + ", absent, absent, absent, absent", "recover by 0 with [0 1 2 3 4]"},
 		{four + ", absent, absent, absent, absent, absent", "await [4 5 6 7 8]"},
 		{four + ", rebooted, empty, empty, empty, absent", "await [8], trustable"},
 	})
@@ -184,9 +184,9 @@ func TestAProvenMajorityNeedsNobodyElse(t *testing.T) {
 
 func TestAHungMemberCanProveButNotPropose(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"hung, proven, empty; isolated", "bootstrap by 1 with [0 1 2]"},
+		{"hung, proven, empty; isolated", "recover by 1 with [0 1 2]"},
 		{"hung ahead, proven, empty", "await [0]"},
-		{"hung ahead, proven, proven", "bootstrap by 1 with [1 2]"},
+		{"hung ahead, proven, proven", "recover by 1 with [1 2]"},
 		{"hung, proven, absent", "await [0 2]"},
 		{"hung, hung, proven", "await [0 1]"},
 	})
@@ -194,45 +194,45 @@ func TestAHungMemberCanProveButNotPropose(t *testing.T) {
 
 func TestOneProvenDiskIsEnoughBesideAVacantSlot(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"vacant, vacant rebooted, absent; away", "bootstrap by 0 with [0 1], kept, founds: true"},
-		{"vacant, empty, absent", "bootstrap by 0 with [0 1], kept, founds: true"},
-		{"rebooted, vacant ahead, absent", "bootstrap by 1 with [0 1], kept, founds: true"},
-		{"vacant, vacant, proven", "bootstrap by 0 with [0 1], kept"},
-		{"vacant, vacant rebooted ahead, absent", "bootstrap by 0 with [0 1], kept, founds: true"},
-		{"vacant, vacant rebooted, vacating ahead", "bootstrap by 0 with [0 1], kept, founds: true"},
+		{"vacant, vacant rebooted, absent; away", "recover by 0 with [0 1], kept, unclean: true"},
+		{"vacant, empty, absent", "recover by 0 with [0 1], kept, unclean: true"},
+		{"rebooted, vacant ahead, absent", "recover by 1 with [0 1], kept, unclean: true"},
+		{"vacant, vacant, proven", "recover by 0 with [0 1], kept"},
+		{"vacant, vacant rebooted ahead, absent", "recover by 0 with [0 1], kept, unclean: true"},
+		{"vacant, vacant rebooted, vacating ahead", "recover by 0 with [0 1], kept, unclean: true"},
 		// Only the register can show that the voter has not been left out.
 		{"vacant, vacant rebooted, absent; isolated", "await [2], trustable"},
 		{"vacant, vacant rebooted, absent; founded", "await [2]"},
-		{"vacant, vacant, absent; isolated", "bootstrap by 0 with [0 1], kept"},
+		{"vacant, vacant, absent; isolated", "recover by 0 with [0 1], kept"},
 		// Only a voter's proven log counts, from when the slot has been vacated until it has been filled.
 		{"vacant rebooted, empty, absent", "await [2]"},
 		{"vacant trusted, empty, absent", "await [2]"},
 		{"vacating, empty, absent", "await [2]"},
-		{"filling, empty, absent", "bootstrap by 0 with [0 1], kept, founds: true"},
+		{"filling, empty, absent", "recover by 0 with [0 1], kept, unclean: true"},
 		{"absent, empty, vacant", "await [0]"},
 		// The third stands in for a voter only if the register can tell that voter so, or it is not running.
-		{"vacant ahead, absent, proven", "bootstrap by 0 with [0 2], founds: true"},
-		{"vacant ahead, absent, empty", "bootstrap by 0 with [0 2], founds: true"},
+		{"vacant ahead, absent, proven", "recover by 0 with [0 2], unclean: true"},
+		{"vacant ahead, absent, empty", "recover by 0 with [0 2], unclean: true"},
 		{"vacant back ahead, absent, empty", "await [1]"},
-		{"vacating ahead, absent, proven", "bootstrap by 0 with [0 2], founds: true"},
+		{"vacating ahead, absent, proven", "recover by 0 with [0 2], unclean: true"},
 		{"vacant ahead, absent, proven; isolated", "await [1], if off"},
 		{"vacating ahead, absent, proven; isolated", "await [1], if off"},
 		{"filling ahead, absent, proven; isolated", "await [1], if off"},
-		{"filled ahead, absent, filling", "bootstrap by 0 with [0 2], founds: true"},
+		{"filled ahead, absent, filling", "recover by 0 with [0 2], unclean: true"},
 		{"filled ahead, absent, filling; isolated", "await [1], if off"},
-		{"filled ahead, absent, proven; isolated", "bootstrap by 0 with [0 2]"},
+		{"filled ahead, absent, proven; isolated", "recover by 0 with [0 2]"},
 		{"vacant vouched ahead, struck, vouched; isolated", "await [1], if off"},
-		{"vacant ahead, off, proven; isolated", "bootstrap by 0 with [0 2]"},
-		{"vacant ahead, vacant hung, proven; isolated", "bootstrap by 0 with [0 1 2]"},
+		{"vacant ahead, off, proven; isolated", "recover by 0 with [0 2]"},
+		{"vacant ahead, vacant hung, proven; isolated", "recover by 0 with [0 1 2]"},
 		// A newcomer does not.
 		{"vacant ahead, absent, absent, empty", "await [1 2], if off"},
 		// A voter that has been down may have been left out meanwhile.
 		{"vacant back, empty, absent", "await [2]"},
 		{"vacant back, vacant rebooted, absent", "await [2], trustable"},
-		{"vacant back, vacant back, absent", "bootstrap by 0 with [0 1], kept"},
-		{"vacant back, vacant trusted, absent", "bootstrap by 0 with [0 1], kept"},
+		{"vacant back, vacant back, absent", "recover by 0 with [0 1], kept"},
+		{"vacant back, vacant trusted, absent", "recover by 0 with [0 1], kept"},
 		// A later log shows that the slot was filled.
-		{"vacant, empty, ahead", "bootstrap by 2 with [0 1 2]"},
+		{"vacant, empty, ahead", "recover by 2 with [0 1 2]"},
 		{"vacant, rebooted ahead, absent", "await [2], trustable"},
 	})
 }
@@ -246,10 +246,10 @@ func TestALogThatKnowsOfAnotherPairEndsTheOldOne(t *testing.T) {
 
 func TestWithEveryMemberTheDoubtIsRecorded(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"rebooted, rebooted ahead, rebooted", "bootstrap by 1 with [0 1 2], doubt 2 of [0 1 2]"},
-		{"proven, rebooted ahead, empty", "bootstrap by 1 with [0 1 2], doubt 1 of [1]"},
-		{"empty, empty, empty", "bootstrap by 0 with [0 1 2], doubt 2 of []"},
-		{"behind waived, behind waived, rebooted", "bootstrap by 0 with [0 1 2], doubt 2 of [2]"},
+		{"rebooted, rebooted ahead, rebooted", "recover by 1 with [0 1 2], doubt 2 of [0 1 2]"},
+		{"proven, rebooted ahead, empty", "recover by 1 with [0 1 2], doubt 1 of [1]"},
+		{"empty, empty, empty", "recover by 0 with [0 1 2], doubt 2 of []"},
+		{"behind waived, behind waived, rebooted", "recover by 0 with [0 1 2], doubt 2 of [2]"},
 		{"rebooted, rebooted, rebooted; isolated", "await regions, trustable"},
 		{"behind, behind, rebooted; isolated", "await regions"},
 		{"rebooted, rebooted, absent", "await [2], trustable"},
@@ -258,12 +258,12 @@ func TestWithEveryMemberTheDoubtIsRecorded(t *testing.T) {
 
 func TestAnOperatorStandsInForAProof(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"trusted, trusted, absent; isolated", "bootstrap by 0 with [0 1], doubt 2 of [0 1]"},
-		{"trusted, proven, absent", "bootstrap by 0 with [0 1], doubt 1 of [0]"},
+		{"trusted, trusted, absent; isolated", "recover by 0 with [0 1], doubt 2 of [0 1]"},
+		{"trusted, proven, absent", "recover by 0 with [0 1], doubt 1 of [0]"},
 		{"trusted, rebooted, absent", "await [2], trustable"},
 		{"trusted, empty, absent", "await [2]"},
 		{"trusted, absent, absent", "await [1 2]"},
-		{"proven, empty, struck", "bootstrap by 0 with [0 1], doubt 1 of []"},
+		{"proven, empty, struck", "recover by 0 with [0 1], doubt 1 of []"},
 		{"proven, empty, struck; isolated", "await regions"},
 		{"proven, struck, struck", "await [1 2]"},
 		{"proven, struck, absent", "await [2]"},
@@ -272,15 +272,15 @@ func TestAnOperatorStandsInForAProof(t *testing.T) {
 
 func TestASilentOutsiderMayKnowThatTheGroupHasMoved(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"proven, proven, proven; outsider", "bootstrap by 0 with [0 1 2]"},
-		{"proven, proven, struck; outsider", "bootstrap by 0 with [0 1]"},
+		{"proven, proven, proven; outsider", "recover by 0 with [0 1 2]"},
+		{"proven, proven, struck; outsider", "recover by 0 with [0 1]"},
 		{"proven, proven, absent; outsider", "await [2 9]"},
 		{"proven, proven, rebooted; outsider", "await [9]"},
 		{"vouched, proven, absent; outsider", "await [2 9]"},
 		{"vouched, vouched, absent; outsider", "await [2 9]"},
-		{"vouched, vouched, absent; outsider, most", "bootstrap by 0 with [0 1]"},
+		{"vouched, vouched, absent; outsider, most", "recover by 0 with [0 1]"},
 		{"vacant, vacant rebooted, absent; outsider away", "await [9], trustable"},
-		{"vacant vouched, vacant rebooted, absent; outsider away", "bootstrap by 0 with [0 1], kept, founds: true"},
+		{"vacant vouched, vacant rebooted, absent; outsider away", "recover by 0 with [0 1], kept, unclean: true"},
 	})
 }
 
@@ -288,59 +288,59 @@ func TestAStrikeDoesNotSayThatAMachineHasStopped(t *testing.T) {
 	expectDecisions(t, [][2]string{
 		{"rebooted, empty, empty, absent, absent", "await [3 4], if off"},
 		{"rebooted, empty, empty, struck, struck", "await [3 4], if off"},
-		{"rebooted, empty waived, empty waived, off, off", "bootstrap by 0 with [0 1 2], doubt 2 of [0]"},
+		{"rebooted, empty waived, empty waived, off, off", "recover by 0 with [0 1 2], doubt 2 of [0]"},
 	})
 }
 
 func TestAProofIsOfAMachineAndNotOfItsName(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"proven, witness ahead, absent", "bootstrap by 1 with [0 1]"},
+		{"proven, witness ahead, absent", "recover by 1 with [0 1]"},
 		{"successor, witness ahead, absent", "await [2]"},
-		{"successor ahead, witness, absent", "bootstrap by 0 with [0 1]"},
-		{"proven, heir, absent; founded", "bootstrap by 1 with [0 1]"},
+		{"successor ahead, witness, absent", "recover by 0 with [0 1]"},
+		{"proven, heir, absent; founded", "recover by 1 with [0 1]"},
 		{"proven, later, absent; founded", "await [2]"},
 		{"proven, proven, absent; founded", "await [2]"},
-		{"trusted, trusted, trusted; founded", "bootstrap by 0 with [0 1 2], doubt 2 of []"},
+		{"trusted, trusted, trusted; founded", "recover by 0 with [0 1 2], doubt 2 of []"},
 	})
 }
 
 func TestAHostThatWasReplacedCountsAsOneThatWasStruck(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"witness ahead, empty waived, empty waived", "bootstrap by 0 with [0 1 2], doubt 1 of []"},
+		{"witness ahead, empty waived, empty waived", "recover by 0 with [0 1 2], doubt 1 of []"},
 		{"witness ahead, empty elsewhere, empty elsewhere", "await [1 2], if off"},
 		{"witness ahead, empty elsewhere, struck", "await [1 2], if off"},
-		{"witness ahead, empty elsewhere fenced, struck", "bootstrap by 0 with [0 1], doubt 1 of []"},
-		{"witness ahead, empty elsewhere, off", "bootstrap by 0 with [0 1], doubt 1 of []"},
+		{"witness ahead, empty elsewhere fenced, struck", "recover by 0 with [0 1], doubt 1 of []"},
+		{"witness ahead, empty elsewhere, off", "recover by 0 with [0 1], doubt 1 of []"},
 	})
 }
 
 func TestATermRanksOnlyHistoriesThatKnowOfEachOther(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"purple rebooted later, red rebooted, red rebooted", "bootstrap by 0 with [0 1 2], doubt 2 of [0 1 2]"},
+		{"purple rebooted later, red rebooted, red rebooted", "recover by 0 with [0 1 2], doubt 2 of [0 1 2]"},
 		{"blue rebooted later, red rebooted, red rebooted", "await emptying"},
 		{"blue rebooted later, blue rebooted, red rebooted", "await emptying"},
 		{"blue later, red, red", "await emptying"},
-		{"blue rebooted later, red, red", "bootstrap by 1 with [0 1 2]"},
+		{"blue rebooted later, red, red", "recover by 1 with [0 1 2]"},
 	})
 }
 
 // Machine 2 is the newcomer, and machine 3 is leaving.
 func TestAMoveCountsOnTheLeaverAndTheNewcomer(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"unmoved, unmoved, empty, unmoved ahead", "bootstrap by 3 with [0 1 2 3]"},
-		{"unmoved, unmoved, absent, unmoved", "bootstrap by 0 with [0 1 3]"},
-		{"unmoved, unmoved, empty, absent", "bootstrap by 0 with [0 1 2]"},
+		{"unmoved, unmoved, empty, unmoved ahead", "recover by 3 with [0 1 2 3]"},
+		{"unmoved, unmoved, absent, unmoved", "recover by 0 with [0 1 3]"},
+		{"unmoved, unmoved, empty, absent", "recover by 0 with [0 1 2]"},
 		{"unmoved, unmoved rebooted, empty, absent", "await [3], trustable"},
-		{"unmoved trusted, unmoved trusted, empty, absent", "bootstrap by 0 with [0 1 2], doubt 2 of [0 1]"},
+		{"unmoved trusted, unmoved trusted, empty, absent", "recover by 0 with [0 1 2], doubt 2 of [0 1]"},
 		{"unmoved trusted, unmoved trusted, promised empty, absent", "await [3]"},
 		{"unmoved trusted, moving trusted, empty, absent", "await [3]"},
 		{"unmoved trusted, unmoved trusted, absent, absent", "await [2 3]"},
 		{"moving, moving, absent, absent", "await [2 3], if off"},
-		{"unmoved, empty, empty, unmoved", "bootstrap by 0 with [0 1 2 3]"},
-		{"unmoved, empty waived, empty waived, moving", "bootstrap by 0 with [0 1 2 3], doubt 1 of []"},
-		{"unmoved, empty, empty, unmoved promised", "bootstrap by 0 with [0 1 2 3], doubt 1 of []"},
-		{"ancient, ancient rebooted, empty, empty", "bootstrap by 0 with [0 1 2 3], doubt 3 of [1]"},
-		{"empty, empty, empty, empty", "bootstrap by 0 with [0 1 2 3], doubt 3 of []"},
+		{"unmoved, empty, empty, unmoved", "recover by 0 with [0 1 2 3]"},
+		{"unmoved, empty waived, empty waived, moving", "recover by 0 with [0 1 2 3], doubt 1 of []"},
+		{"unmoved, empty, empty, unmoved promised", "recover by 0 with [0 1 2 3], doubt 1 of []"},
+		{"ancient, ancient rebooted, empty, empty", "recover by 0 with [0 1 2 3], doubt 3 of [1]"},
+		{"empty, empty, empty, empty", "recover by 0 with [0 1 2 3], doubt 3 of []"},
 	})
 }
 
@@ -351,15 +351,15 @@ func TestAVoterThatTheMapDoesNotListCountsAsAbsent(t *testing.T) {
 		{"ancient ahead trusted, absent, proven", "await [1]"},
 		{"ancient founder, absent, ahead", "await [1]"},
 		{"ancient founder, absent, refounded", "await [1]"},
-		{"ancient ahead, ancient, proven", "bootstrap by 0 with [0 1 2]"},
-		{"ancient, absent, ahead", "bootstrap by 2 with [0 2]"},
+		{"ancient ahead, ancient, proven", "recover by 0 with [0 1 2]"},
+		{"ancient, absent, ahead", "recover by 2 with [0 2]"},
 	})
 }
 
 // Machine 2 is the newcomer, and machine 3 is leaving.
 func TestAPromiseIsVoidOnlyIfItsProposerProvesThatItWroteNothing(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"unmoved, absent, empty, unmoved promised to0", "bootstrap by 0 with [0 2 3]"},
+		{"unmoved, absent, empty, unmoved promised to0", "recover by 0 with [0 2 3]"},
 		{"unmoved, absent, empty, unmoved promised", "await [1]"},
 		{"unmoved, absent, empty, unmoved promised to0 forgetful", "await [1]"},
 		{"unmoved, absent, empty, unmoved promised to1", "await [1]"},
@@ -480,7 +480,7 @@ func TestNoRecoveryLosesACommittedEntryWithoutSayingSo(t *testing.T) {
 			}
 		}
 		if proven < 1000 || doubted < 1000 {
-			t.Errorf("%s: only %d bootstraps were proven, and %d in doubt", name, proven, doubted)
+			t.Errorf("%s: only %d recoveries were proven, and %d in doubt", name, proven, doubted)
 		}
 	}
 }

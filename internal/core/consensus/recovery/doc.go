@@ -1,5 +1,6 @@
 // Package recovery decides how a Raft group that has no leader gets one again. It is pure: Decide is a
 // function from the members' answers to an action, which package consensus carries out.
+// Read docs/recovery.md first, for the design and an example.
 //
 // # Why Raft alone is not enough
 //
@@ -37,12 +38,17 @@
 //     to allow this. It becomes the lone voter. Its log takes no client's write that would have to be on two disks.
 //     So may a member of an in-sync set whose arbiters have granted that, since nobody has applied an entry that it lacks.
 //
-// A lone voter is a quorum that rule 1 does not count on. So a copy of its log proves nothing, no word makes up for
-// having missed its unclean recovery, and while the best sound log has such a mark and one of its two voters is not
-// sound, any recovery is an unclean recovery. So it is while that log has an in-sync set with a member that is neither
-// sound nor excused. Only groups that have machines outside their roster use the mark: where every machine has every
-// shard, a lone voter would have no other shard to spare. A strong log that has given up a silent machine's copy may
-// have lost its unclean recovery. That machine is then taken to have gone alone, if it could have.
+// A disk is sound if it is proven, or if an operator has trusted it. A lone voter is a quorum that rule 1 does not count
+// on, and may have committed entries that nobody else has. So:
+//
+//   - A copy of its log proves nothing, and no operator's word makes up for having missed the recovery that made it.
+//   - While the best sound log has the mark of rule 4, and one of its two voters is not sound, any recovery is unclean.
+//   - The same holds while that log has an in-sync set with a member that is neither sound nor excused.
+//   - A strong log that has given up a silent machine's copy may have lost the record of that machine's going alone.
+//     The machine is then taken to have gone alone, if it could have.
+//
+// Only groups that have machines outside their roster use the mark. Where every machine has every shard, a lone voter
+// would have no other shard to spare.
 //
 // In a move, rule 1 does not count a newcomer that the best log shows never to have had a vote. A promise of a later recovery
 // casts doubt on that, unless its proposer takes part with proof, and so shows that it never wrote the entry.
@@ -56,17 +62,18 @@
 //
 // # Unclean recoveries
 //
-// Some recoveries make a claim that the members' disks cannot bear out alone. Each of these is an unclean recovery:
+// Some recoveries make a claim that the members' disks cannot bear out alone. Each of these is unclean:
 //
 //   - One with a Doubt that no word has ended. It may not have heard of earlier recoveries, with higher terms.
 //   - One that leaves out a voter beside a vacant slot. That voter goes on believing that it is in every quorum.
 //   - One by rule 2 in which no other disk is sound. The voucher may be such a voter.
 //   - One by rule 4, and one that such a recovery may have come before.
 //
-// An unclean recovery of a regional log is entered in a Register, which the strong log keeps, and only if no other has been
-// since it was decided. Its term is of a generation that the register gave out to it alone, before anyone promised it. So of two histories the later has the
-// higher terms, whatever any clock said, and a member that has missed an unclean recovery can be told so. Only an operator's
-// word that a voter is powered off leaves it out with no unclean recovery, and so a voucher by rule 2 must also have stayed up.
+// An unclean recovery of a regional log is entered in a Register, which the strong log keeps, and only if no other has
+// been entered since it was decided. Its term is of a generation that the register gave out to it alone, before anyone
+// promised it. So of two histories the later has the higher terms, whatever any clock said, and a member that has
+// missed an unclean recovery can be told so. A voter can be left out with no entry in the register only on an
+// operator's word that it is powered off, and so a voucher by rule 2 must also have stayed up.
 //
 // A strong log has nobody to keep its register, and a register may itself be lost. So each log's History lists the
 // unclean recoveries that it comes after. If the best log's does not list another participant's, terms cannot rank the

@@ -13,9 +13,9 @@ func TestLostDisksThatCouldBeAQuorumAreWaitedFor(t *testing.T) {
 		{"behind, empty, behind waived", "await [0 1], their disks"},
 		{"empty, empty, empty; founded", "await [0 1 2], their disks"},
 		{"empty promised, empty, empty", "await [0 1 2], their disks"}, // a memento shows that the log has run
-		{"proven, empty, empty waived", "bootstrap by 0 with [0 1 2], doubt 1 of []"},
-		{"rebooted, rebooted, empty", "bootstrap by 0 with [0 1 2], doubt 2 of [0 1]"},
-		{"empty, empty, empty", "bootstrap by 0 with [0 1 2], doubt 2 of []"}, // a new cluster
+		{"proven, empty, empty waived", "recover by 0 with [0 1 2], doubt 1 of []"},
+		{"rebooted, rebooted, empty", "recover by 0 with [0 1 2], doubt 2 of [0 1]"},
+		{"empty, empty, empty", "recover by 0 with [0 1 2], doubt 2 of []"}, // a new cluster
 		{"proven, proven, proven, proven, empty, empty, empty, empty, empty", "await [4 5 6 7 8], their disks"},
 	})
 }
@@ -44,7 +44,7 @@ func TestARecoveryThatWasCutShortLosesNoDisk(t *testing.T) {
 		return Decide(poll)
 	}
 	if decision := promising("rebooted heir, empty, empty", term+1); decision.Action != Recover {
-		t.Errorf("with the bootstrap's entry: %s", describe(decision))
+		t.Errorf("with the recovery's entry: %s", describe(decision))
 	}
 	if decision := promising("rebooted heir, empty, empty", term); !decision.LostDisks {
 		t.Errorf("without it: %s", describe(decision))
