@@ -24,6 +24,15 @@ var Layout = disk.Layout{
 	Family: func(name []byte) int { return len(name) - table.ElementNameSize(name) },
 }
 
+// Queue implements disk.Queue for the state store.
+func Queue(rowKey []byte) int {
+	log, name := consensus.MachineRow(rowKey)
+	if size := regional.Queue(name); log == peers.RegionalLog && size > 0 {
+		return len(rowKey) - len(name) + size
+	}
+	return 0
+}
+
 // nameInTable returns nil for a row that is in no table.
 func nameInTable(rowKey []byte) []byte {
 	log, name := consensus.MachineRow(rowKey)

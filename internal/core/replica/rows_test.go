@@ -19,3 +19,18 @@ func TestAFamilyEndsWithItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyBacklogsAndSpansAreQueues(t *testing.T) {
+	const regionalMachine, agreedMachine = "\x00\x07\x00\x00\x00\x00\x02b", "\x00\x07\x01\x00\x00\x00\x02b"
+	for _, row := range []struct{ queue, rest string }{
+		{regionalMachine + "s\x02", "a stamp"},
+		{regionalMachine + "m\x81\x01b", "\x00\x00\x00\x09"},
+		{"", regionalMachine + "t\x01oan id"},
+		{"", regionalMachine},
+		{"", agreedMachine + "s\x02a stamp"},
+	} {
+		if got := Queue([]byte(row.queue + row.rest)); got != len(row.queue) {
+			t.Errorf("the queue of %q is its first %d bytes", row.queue+row.rest, got)
+		}
+	}
+}

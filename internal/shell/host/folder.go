@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
@@ -80,12 +81,15 @@ func (h *host) openStores() (err error) {
 	return durable.MakePrivateFolder(stores)
 }
 
-func (h *host) openPebble(name string, use pebblestore.Use, family disk.Family, files, cacheBytes int) (*pebblestore.Store, error) {
+func (h *host) openPebble(name string, use pebblestore.Use, files, cacheBytes int) (*pebblestore.Store, error) {
 	options := pebblestore.Options{
-		Use: use, Family: family, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
+		Use: use, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
 		CacheBytes: cacheBytes,
 		OpenFiles:  files,
 		Fail:       func(err error) { h.fail(storeFailure{name, err}) },
+	}
+	if use == pebblestore.State {
+		options.Family, options.Queue = replica.Family, replica.Queue
 	}
 	if h.log != nil {
 		options.LateCommits = h.log.LateCommits

@@ -37,7 +37,7 @@ func (h *host) openLog() (*logstore.Store, error) {
 func (h *host) convertLog() error {
 	files := h.Surroundings.Files()
 	folder := h.inStores(logStore)
-	old, err := h.openPebble(logStore, pebblestore.Log, nil, h.descriptors.logFiles, h.caches.blockBytes)
+	old, err := h.openPebble(logStore, pebblestore.Log, h.descriptors.logFiles, h.caches.blockBytes)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (h *host) openState() (*runs.Store, error) {
 		pebbleFiles, pebbleBytes = h.descriptors.stateFiles/4, h.caches.blockBytes/2
 	}
 	pebbleFiles = max(pebblestore.LeastOpenFiles, pebbleFiles)
-	pebble, err := h.openPebble(stateStore, pebblestore.State, replica.Family, pebbleFiles, pebbleBytes)
+	pebble, err := h.openPebble(stateStore, pebblestore.State, pebbleFiles, pebbleBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -8,3 +8,7 @@ type Layout struct {
 	// Family is as the type Family, for a key without its table's prefix.
 	Family func(name []byte) int
 }
+
+// Queue returns the length of the prefix that names a row's queue, or zero if the row is in none. A queue gets
+// its rows in the order of their keys, and never changes them. A store may use that to write them only once.
+type Queue func(key []byte) int

@@ -9,7 +9,9 @@ import (
 
 // ServeBeneath must come before any write or ReadLater. From then on the writes' callbacks are only counted: landed is told how
 // many have become durable, before any later write is applied. ReadLater also runs as many reads at once as suit direct ones.
-func (s *Store) ServeBeneath(landed func(writes int)) {
+// The rows from ownRows on are those that the store above adds to its callers' batches.
+func (s *Store) ServeBeneath(landed func(writes int), ownRows []byte) {
+	s.borders.fix(ownRows)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.options.Complete = func(callbacks []func()) { landed(len(callbacks)) }

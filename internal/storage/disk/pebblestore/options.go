@@ -16,7 +16,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
-// Options is what a store is handed. Only Family, FS, OpenFiles, CacheBytes and LateCommits may be left out.
+// Options is what a store is handed. Only Family, Queue, FS, OpenFiles, CacheBytes and LateCommits may be left out.
 type Options struct {
 	Use Use
 	// Complete is given the callbacks of writes that have become durable, to call
@@ -27,6 +27,7 @@ type Options struct {
 	Fail   func(error)
 	Logger *slog.Logger
 	Family disk.Family
+	Queue  disk.Queue
 	FS     vfs.FS
 	// OpenFiles bounds the tables that are kept open. A read of any other opens it again, at three times the cost.
 	// It is at least LeastOpenFiles, or zero for 1,000.
@@ -111,8 +112,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		comparer := *pebble.DefaultComparer
 		comparer.Name, comparer.Split = "tidemark.families", pebble.Split(s.options.Family)
 		options.Comparer = &comparer
-		options.Experimental.SpanPolicyFunc = keepFamiliesTogether
 	}
+	options.Experimental.SpanPolicyFunc = s.spanPolicy
 	compression := pebble.DBCompressionNone
 	if s.options.Use == Log {
 		options.MemTableSize, options.MemTableStopWritesThreshold = 2*memtableBytes, 3
@@ -136,10 +137,12 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	return options
 }
 
-// keepFamiliesTogether stops Pebble from taking a family's later rows for old versions of its first. It would move
+// spanPolicy ends the tables of flushes and compactions at the borders.
+//
+// It also stops Pebble from taking a family's later rows for old versions of its first. It would move
 // their values to the end of the file, and a collection would cost two or three reads of the disk.
-func keepFamiliesTogether([]byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+func (s *Store) spanPolicy(first []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	return pebble.SpanPolicy{DisableValueSeparationBySuffix: s.options.Family != nil}, s.borders.after(first), nil
 }
 
 // logger passes on what Pebble has to say.

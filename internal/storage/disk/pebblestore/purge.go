@@ -129,7 +129,7 @@ func (s *Store) awaitReplacedTables(ctx context.Context) error {
 		return err
 	}
 	// Those are for later batches, since Open has removed any that a crash left.
-	replaced = slices.DeleteFunc(replaced, func(name string) bool { return slices.Contains(incomingTables[:], name) })
+	replaced = slices.DeleteFunc(replaced, isIncoming)
 	return purge.Poll(ctx, func() (bool, error) {
 		tables, err := s.tablesFrom(nil)
 		if err != nil {

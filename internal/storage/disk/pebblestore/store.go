@@ -48,6 +48,7 @@ type Store struct {
 	tableOptions  sstable.WriterOptions
 	readerOptions sstable.ReaderOptions
 	pace          pace
+	borders       borders
 	compactions   *scheduler
 	options       Options
 	failure       sync.Once
@@ -113,7 +114,7 @@ func Open(folder string, options Options) (*Store, error) {
 	}
 	s.db, s.reader, s.merged = db, reader{db, s.fail, options.Family}, db.NewBatch(pebble.WithMaxRetainedSizeBytes(4*maxCommitBytes))
 	s.tableOptions = settings.MakeWriterOptions(0, db.TableFormat())
-	s.tableOptions.DisableValueBlocks = true // as keepFamiliesTogether does for compactions
+	s.tableOptions.DisableValueBlocks = true // as spanPolicy does for compactions
 	s.readerOptions = settings.MakeReaderOptions()
 	s.removeIncomingTables()
 	s.measure()

@@ -119,7 +119,7 @@ func open(path string, pebble *pebblestore.Store, options Options, tuned tuning)
 	}
 	s.tip.rest = share(pebble.Freeze())
 	s.current.Store(s.tip)
-	pebble.ServeBeneath(s.land)
+	pebble.ServeBeneath(s.land, []byte(catalogStart))
 	if options.Loss != nil {
 		if err := s.giveUp(*options.Loss); err != nil {
 			return nil, fmt.Errorf("setting damaged rows aside in %s: %w", options.Loss.Folder, err)
