@@ -24,21 +24,23 @@ to three methods of the request path. Recovery needed 29 of the group's other me
 | type | fields before | after | methods before | after |
 | --- | ---: | ---: | ---: | ---: |
 | `consensus.Group` | 54 | 47 | 381 | 326 |
-| `replica.Replica` | 67 | 31 | 320 | 208 |
+| `replica.Replica` | 67 | 31 | 320 | 209 |
 
 The counts are of each type's own fields and methods, and an embedded type counts as one field.
 
 - In `consensus`, the base is `membership`, which knows the roster and can send messages. On it stand `recoverer` (23 methods), `proof` (16),
   `registerClient` (10) and `census` (7). The recoverer reaches its member only through `recoverable`, an interface of 17 methods.
-- In `replica`, the base is `shardLogs`, which has the two logs and 29 methods with no state of their own. On it stand 18 duties, of which the
-  largest has 19 methods. `duties.connect` gives each what else it may use. One `task` type replaced nine flags that each meant that a command was on its way.
+  `diskCheck` has a smaller one, `checkable`.
+- In `replica`, the base is `shardLogs`, which has the two logs and 29 methods with no state of their own. On it stand the eraser and 18 duties. The
+  largest duty has 19 methods. `duties.connect` gives each what else it may use. One `task` type replaced nine flags that each meant that a command was on its way.
 
-Twenty-five simulator seeds in each of six modes gave the same digests before the change, after the first step, and after the last.
+Twenty-five simulator seeds in each of six modes gave the same digests before the change, after the recoverer was split off, and after the duties and `proof` were.
+Twelve seeds in each of three modes did the same for `diskCheck` and the eraser.
 
 ## What is left
 
 `Group` is still far larger than etcd's `raft`. Snapshots, submissions, checkpoints and rejoining are still its methods. They share the log, the
-applied index and the Raft node, so a cut between them needs a design, and not only a move. `diskCheck`, `inSync` and `leftoverFetch` have their own
+applied index and the Raft node, so a cut between them needs a design, and not only a move. `inSync` and `leftoverFetch` have their own
 state, but are still given the whole group.
 
 ## A trap

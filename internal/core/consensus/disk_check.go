@@ -74,12 +74,29 @@ func (f *findings) besides(own topology.ShardID) (worst finding) {
 
 // diskCheck is one member's part in that.
 type diskCheck struct {
-	group  *Group
+	*membership
+	member checkable
+	poll   func() recovery.Poll
+
 	posted finding
-	ahead  lookahead
 	// inquiry is nil unless a check is under way.
 	inquiry   *inquiry
 	namedWith []uint64
+}
+
+// checkable is all that the check may know of its member. It changes nothing there but the note of a lost log.
+type checkable interface {
+	state() memberState
+	answers() map[topology.NodeID]recovery.Answer
+	unheard(topology.NodeID) bool
+	adrift() bool
+	Leader() topology.NodeID
+	Leads() bool
+	ownDisk() recovery.Disk
+	diskDamage() damage
+	// outlook is as of the last entry in the log.
+	outlook() Outlook
+	noteLostLog(lostLog)
 }
 
 type inquiry struct {
@@ -99,7 +116,7 @@ type heardHolding struct {
 
 // takesPart is false for a strong log, and on a simulated machine of an earlier release.
 func (c *diskCheck) takesPart() bool {
-	return c.group.config.Outlook != nil && c.group.Peers.Newest() >= version.Fifth
+	return c.config.Outlook != nil && c.Peers.Newest() >= version.Fifth
 }
 
 func (c *diskCheck) open() {
@@ -113,19 +130,18 @@ func (c *diskCheck) close() { c.post(finding{}) }
 func (c *diskCheck) post(found finding) {
 	if found != c.posted {
 		c.posted = found
-		c.group.Disk.findings.post(c.group.config.Address.Shard, found)
+		c.Disk.findings.post(c.config.Address.Shard, found)
 	}
 }
 
 // needed reports whether the log may come to be recovered on a disk that has yet to be checked.
 func (c *diskCheck) needed() bool {
-	g := c.group
-	if !c.takesPart() || !g.adrift() || g.Leader() != topology.Nobody {
+	if !c.takesPart() || !c.member.adrift() || c.member.Leader() != topology.Nobody {
 		return false
 	}
-	unproven := g.ownDisk() != recovery.Proven && g.log.Last() != raftlog.Genesis
-	for machine, a := range g.member.rejoin.answers {
-		if a.Leads && g.Peers.Alive(machine) {
+	unproven := c.member.ownDisk() != recovery.Proven && c.member.state().last != raftlog.Genesis
+	for machine, a := range c.member.answers() {
+		if a.Leads && c.Peers.Alive(machine) {
 			return false
 		}
 		unproven = unproven || a.Disk == recovery.Unproven
@@ -139,7 +155,7 @@ func (c *diskCheck) tick() {
 		c.post(finding{})
 		return
 	}
-	g, now := c.group, c.group.Clock.Elapsed()
+	now := c.Clock.Elapsed()
 	if c.inquiry == nil {
 		c.inquiry = &inquiry{holdings: map[topology.NodeID]heardHolding{}}
 	}
@@ -149,24 +165,24 @@ func (c *diskCheck) tick() {
 	}
 	if now >= q.askAt {
 		q.askAt = now + askAbroadEvery
-		for _, machine := range slices.Concat(g.config.Abroad...) {
-			g.send(machine, censusMessage, nil)
+		for _, machine := range slices.Concat(c.config.Abroad...) {
+			c.send(machine, censusMessage, nil)
 		}
 	}
 	if now >= q.judgeAt {
-		q.judgeAt = now + g.config.Heartbeat
-		poll := g.recoverer.poll()
-		c.post(finding{verdict: c.judge(poll), lacksSentWrite: poll.LacksSentWrite(g.self)})
+		q.judgeAt = now + c.config.Heartbeat
+		poll := c.poll()
+		c.post(finding{verdict: c.judge(poll), lacksSentWrite: poll.LacksSentWrite(c.self)})
 		c.keepName(poll)
 	}
 }
 
 // holdingFor is this member's part of the answer to a census.
 func (c *diskCheck) holdingFor(asker topology.NodeID) *recovery.Holding {
-	if !c.takesPart() || c.group.Peers.Near(asker) {
+	if !c.takesPart() || c.Peers.Near(asker) {
 		return nil
 	}
-	return &recovery.Holding{Received: c.ahead.toEndOf(c.group).Received(), Leads: c.group.Leads()}
+	return &recovery.Holding{Received: c.member.outlook().Received(), Leads: c.member.Leads()}
 }
 
 // hear takes such an answer. One from an earlier release has no holding, and must not be waited for.
@@ -175,7 +191,7 @@ func (c *diskCheck) hear(from topology.NodeID, theirs recovery.Copy) {
 	if q == nil || !theirs.InUse {
 		return
 	}
-	q.holdings[from] = heardHolding{at: c.group.Clock.Elapsed(), final: theirs.Holding == nil || theirs.Holding.Leads}
+	q.holdings[from] = heardHolding{at: c.Clock.Elapsed(), final: theirs.Holding == nil || theirs.Holding.Leads}
 	if theirs.Holding != nil {
 		q.received = q.received.Join(theirs.Holding.Received)
 	}
@@ -183,7 +199,7 @@ func (c *diskCheck) hear(from topology.NodeID, theirs recovery.Copy) {
 
 func (c *diskCheck) hasAnswered(machine topology.NodeID) bool {
 	heard, given := c.inquiry.holdings[machine]
-	return given && c.group.Clock.Since(heard.at) < holdingLasts
+	return given && c.Clock.Since(heard.at) < holdingLasts
 }
 
 // hasHeard reports whether the answers of one region's machines cover all that it has committed. It needs as many to answer a region that reconciles.
@@ -194,28 +210,26 @@ func (c *diskCheck) hasHeard(holders []topology.NodeID) bool {
 }
 
 func (c *diskCheck) asking() bool {
-	return c.inquiry == nil || slices.ContainsFunc(c.group.config.Abroad, func(holders []topology.NodeID) bool { return !c.hasHeard(holders) })
+	return c.inquiry == nil || slices.ContainsFunc(c.config.Abroad, func(holders []topology.NodeID) bool { return !c.hasHeard(holders) })
 }
 
 // mayHearMore is like asking, but gives up on the shard in one region if it has stopped there.
 func (c *diskCheck) mayHearMore() bool {
-	g := c.group
-	isDue := func(machine topology.NodeID) bool { return g.Peers.Alive(machine) && !c.hasAnswered(machine) }
+	isDue := func(machine topology.NodeID) bool { return c.Peers.Alive(machine) && !c.hasAnswered(machine) }
 	awaited := func(holders []topology.NodeID) bool {
 		return !c.hasHeard(holders) && slices.ContainsFunc(holders, isDue)
 	}
-	return !slices.ContainsFunc(g.config.Abroad, c.hasHeard) || slices.ContainsFunc(g.config.Abroad, awaited)
+	return !slices.ContainsFunc(c.config.Abroad, c.hasHeard) || slices.ContainsFunc(c.config.Abroad, awaited)
 }
 
 // judge returns what this log shows of its own machine's disk.
 func (c *diskCheck) judge(poll recovery.Poll) verdict {
-	g := c.group
 	switch {
-	case poll.Exposes(g.self):
+	case poll.Exposes(c.self):
 		return exposed
-	case g.ownDisk() != recovery.Unproven:
+	case c.member.ownDisk() != recovery.Unproven:
 		return nothingFound
-	case c.mayHearMore() || slices.ContainsFunc(g.config.Roster, g.unheard) || poll.MayYetExpose(g.self):
+	case c.mayHearMore() || slices.ContainsFunc(c.config.Roster, c.member.unheard) || poll.MayYetExpose(c.self):
 		return undecided
 	}
 	return nothingFound
@@ -224,13 +238,12 @@ func (c *diskCheck) judge(poll recovery.Poll) verdict {
 // keepName notes on the disk that the log has waited for an earlier one. The evidence may leave with a single disk, while the other
 // members are on snapshots too. A disk that comes after they were named is not marked, since it may well be one that they await.
 func (c *diskCheck) keepName(poll recovery.Poll) {
-	g := c.group
-	if g.ownDisk() != recovery.Unproven || g.damage.lostLog == logNamed {
+	if c.member.ownDisk() != recovery.Unproven || c.member.diskDamage().lostLog == logNamed {
 		return
 	}
-	if named, _ := namedTogether(poll); slices.Contains(named, g.member.id) {
+	if named, _ := namedTogether(poll); slices.Contains(named, c.member.state().id) {
 		c.namedWith = named
-		g.noteLostLog(logNamed)
+		c.member.noteLostLog(logNamed)
 	}
 }
 
@@ -251,33 +264,31 @@ func namedTogether(poll recovery.Poll) (ids []uint64, waits bool) {
 // mayYetKeepName reports whether keepName has unfinished work, or may get some with no machine's coming or going. If an operator
 // put one disk back before that was done, the log would name it with the snapshots.
 func (c *diskCheck) mayYetKeepName(poll recovery.Poll, decision recovery.Decision) bool {
-	g := c.group
-	if !c.needed() || g.ownDisk() != recovery.Unproven {
+	if !c.needed() || c.member.ownDisk() != recovery.Unproven {
 		return false
 	}
-	if g.damage.lostLog == logNamed {
-		return g.damage.unsaved > 0
+	if c.member.diskDamage().lostLog == logNamed {
+		return c.member.diskDamage().unsaved > 0
 	}
 	if named, waits := namedTogether(poll); waits {
-		return slices.Contains(named, g.member.id)
+		return slices.Contains(named, c.member.state().id)
 	}
 	needsOperator := decision.Action == recovery.AwaitMachines || decision.Action == recovery.AwaitEmptying
-	return !needsOperator || slices.ContainsFunc(g.config.Roster, g.unheard)
+	return !needsOperator || slices.ContainsFunc(c.config.Roster, c.member.unheard)
 }
 
 // result is Check in the member's answer.
 func (c *diskCheck) result() recovery.Check {
-	g := c.group
-	if !c.takesPart() || !g.adrift() {
+	if !c.takesPart() || !c.member.adrift() {
 		return recovery.Check{}
 	}
-	siblings := g.Disk.findings.besides(g.config.Address.Shard)
+	siblings := c.Disk.findings.besides(c.config.Address.Shard)
 	check := recovery.Check{Asking: c.asking(), Suspect: siblings.verdict == exposed, SiblingLacks: siblings.lacksSentWrite}
 	if q := c.inquiry; q != nil {
-		check.Lacks = c.ahead.toEndOf(g).Lacks(q.received)
-		check.AwaitsSiblings = siblings.verdict == undecided && g.Clock.Waited(q.askingAt) < siblingPatience
+		check.Lacks = c.member.outlook().Lacks(q.received)
+		check.AwaitsSiblings = siblings.verdict == undecided && c.Clock.Waited(q.askingAt) < siblingPatience
 	}
-	if g.damage.lostLog == logNamed {
+	if c.member.diskDamage().lostLog == logNamed {
 		check.Named, check.NamedWith = true, c.namedWith
 	}
 	return check

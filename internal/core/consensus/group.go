@@ -269,11 +269,11 @@ type member struct {
 func Open(host *Host, config Config) (*Group, error) {
 	g := &Group{membership: membership{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed()}}
 	g.tickedAt = g.openedAt
-	member := recoverableGroup{g}
+	member := recoverableGroup{Group: g, ahead: new(lookahead)}
 	g.register = registerClient{membership: &g.membership, answers: member.answers}
 	g.recoverer = recoverer{membership: &g.membership, member: member, proof: &g.proof, register: &g.register}
 	g.recoverer.census.membership = &g.membership
-	g.diskCheck.group = g
+	g.diskCheck = diskCheck{membership: &g.membership, member: member, poll: g.recoverer.poll}
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
 	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
 	g.snapshots.Allowance = &host.Disk.Allowance

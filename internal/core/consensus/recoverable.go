@@ -50,8 +50,11 @@ type memberState struct {
 	last, votesSince raftlog.Point
 }
 
-// recoverableGroup implements recoverable.
-type recoverableGroup struct{ *Group }
+// recoverableGroup implements recoverable and checkable.
+type recoverableGroup struct {
+	*Group
+	ahead *lookahead
+}
 
 func (g recoverableGroup) state() memberState {
 	m := g.member
@@ -64,6 +67,9 @@ func (g recoverableGroup) state() memberState {
 func (g recoverableGroup) answers() map[topology.NodeID]recovery.Answer {
 	return g.member.rejoin.answers
 }
+
+func (g recoverableGroup) diskDamage() damage { return g.damage }
+func (g recoverableGroup) outlook() Outlook   { return g.ahead.toEndOf(g.Group) }
 
 func (g recoverableGroup) noteInterrupted()        { g.upToDate = false }
 func (g recoverableGroup) afterWrites(then func()) { g.writes.after(then) }

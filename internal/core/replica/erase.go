@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
@@ -19,7 +21,8 @@ import (
 // It deletes nothing itself. Each place that can hold such a value has its own rule for letting go, and the eraser
 // waits for each in turn, in the order in which values pass through them. So it cannot cost a write or a promise.
 type Eraser struct {
-	replica *Replica
+	*shardLogs
+	erasable
 	// A snapshot or a copy replaces these, and brings another member's queues with it.
 	tables [2]*table.Table
 	stages []erasingStage
@@ -37,6 +40,14 @@ type Eraser struct {
 	outdated   [][]byte
 }
 
+// erasable is what an eraser needs of the request path.
+type erasable interface {
+	Serving() bool
+	need() status.Need
+	Settle(past hlc.Vector, timeout time.Duration, done func(command.Response))
+	mergeCopies(key []byte, done func(failure *command.Error))
+}
+
 // erasingStage is taken again and again, until its step reports that it is done.
 type erasingStage struct {
 	waitsFor status.Obstacle
@@ -45,7 +56,9 @@ type erasingStage struct {
 
 // NewEraser begins an erasure, which ends any earlier one's. Its Step must be called a few times a second.
 func NewEraser(r *Replica) *Eraser {
-	e := &Eraser{replica: r, tables: r.tables(), inquiry: inquiry{replica: r, dueBy: r.Peers.Wall()}}
+	e := &Eraser{shardLogs: &r.shardLogs, erasable: r}
+	e.tables = e.presentTables()
+	e.inquiry = inquiry{shardLogs: &r.shardLogs, ask: r.ask, dueBy: r.Peers.Wall()}
 	r.prober.inquiry = &e.inquiry
 	e.stages = []erasingStage{
 		{status.OtherRegions, e.inquiry.learnWrites},
@@ -67,21 +80,20 @@ func NewEraser(r *Replica) *Eraser {
 	return e
 }
 
-func (r *Replica) tables() [2]*table.Table {
-	return [...]*table.Table{r.regional.Table(), r.agreed.Table()}
+func (e *Eraser) presentTables() [2]*table.Table {
+	return [...]*table.Table{e.regional.Table(), e.agreed.Table()}
 }
 
 // Disturbed reports whether the replica's rows have been replaced, or are being, so that a new eraser must begin.
 func (e *Eraser) Disturbed() bool {
-	r := e.replica
-	return r.tables() != e.tables || !r.Serving() || r.need() != "" || r.regional.Copying() || !r.strongLog.CaughtUp()
+	return e.presentTables() != e.tables || !e.Serving() || e.need() != "" || e.regional.Copying() || !e.strongLog.CaughtUp()
 }
 
 // Step goes as far as it can, and says what it then waits for. That is empty once it is done.
 func (e *Eraser) Step() status.Obstacle {
 	for ; len(e.stages) > 0; e.stages = e.stages[1:] {
 		if e.busy || !e.stages[0].step() {
-			e.replica.Peers.Work()
+			e.Peers.Work()
 			return e.stages[0].waitsFor
 		}
 	}
@@ -106,28 +118,26 @@ func (e *Eraser) untilDone(start func(ended func(ok bool))) (step func() bool) {
 }
 
 func (e *Eraser) settle(ended func(ok bool)) {
-	r := e.replica
-	r.Frontier.Await(e.inquiry.past)
-	r.Settle(e.inquiry.past, housekeepingPatience, func(response command.Response) {
-		ended(response.Error == nil && !r.regional.HoldsSpans())
+	e.Frontier.Await(e.inquiry.past)
+	e.Settle(e.inquiry.past, housekeepingPatience, func(response command.Response) {
+		ended(response.Error == nil && !e.regional.HoldsSpans())
 	})
 }
 
 func (e *Eraser) markDeletions() bool {
-	_, e.deletions = e.replica.regional.DeletionsRetained()
+	_, e.deletions = e.regional.DeletionsRetained()
 	return true
 }
 
 // deletionsCollected implies that the strong log has dropped what they deleted.
 func (e *Eraser) deletionsCollected() bool {
-	collected, _ := e.replica.regional.DeletionsRetained()
+	collected, _ := e.regional.DeletionsRetained()
 	return collected >= e.deletions
 }
 
 // passStrongLog has this member apply all that the strong log has now, and then an entry that changes no key.
 func (e *Eraser) passStrongLog(ended func(ok bool)) {
-	r := e.replica
-	r.submitInBackground(erasureWork, r.strongLog, agreed.DropDeleted(0, 0, nil), ended)
+	e.submitInBackground(erasureWork, e.strongLog, agreed.DropDeleted(0, 0, nil), ended)
 }
 
 func (e *Eraser) save(log *consensus.Group) func(ended func(ok bool)) {
@@ -139,13 +149,12 @@ func (e *Eraser) save(log *consensus.Group) func(ended func(ok bool)) {
 	}
 }
 
-func (r *Replica) ledgers() [2]*once.Ledger {
-	return [...]*once.Ledger{r.regional.Ledger(), r.agreed.Ledger()}
+func (e *Eraser) presentLedgers() [2]*once.Ledger {
+	return [...]*once.Ledger{e.regional.Ledger(), e.agreed.Ledger()}
 }
 
 func (e *Eraser) markQueues() bool {
-	r := e.replica
-	for index, ledger := range r.ledgers() {
+	for index, ledger := range e.presentLedgers() {
 		number, known := ledger.QuotesGoneAt()
 		if !known {
 			return false
@@ -153,7 +162,7 @@ func (e *Eraser) markQueues() bool {
 		e.ledgers[index] = number
 	}
 	for origin := range hlc.Region(hlc.Regions) {
-		e.streams[origin] = r.regional.LastWrite(origin)
+		e.streams[origin] = e.regional.LastWrite(origin)
 	}
 	return e.markDeletions()
 }
@@ -161,7 +170,6 @@ func (e *Eraser) markQueues() bool {
 // mergeOutdated is for the values that weaker writes have replaced. The agreed state keeps those until the key's next
 // strong request, which may never come. Nor does a deletion reach it, if the key is written again before that is collected.
 func (e *Eraser) mergeOutdated() bool {
-	r := e.replica
 	switch {
 	case len(e.outdated) > 0:
 		round := e.outdated[:min(roundKeys, len(e.outdated))]
@@ -169,7 +177,7 @@ func (e *Eraser) mergeOutdated() bool {
 		e.busy = true
 		awaited := len(round)
 		for _, key := range round {
-			r.mergeCopies(key, func(failure *command.Error) {
+			e.mergeCopies(key, func(failure *command.Error) {
 				if failure != nil {
 					e.outdated = append(e.outdated, key)
 				}
@@ -183,7 +191,7 @@ func (e *Eraser) mergeOutdated() bool {
 		e.busy = true
 		ours, theirs, from := e.tables[0].Stored(), e.tables[1].Stored(), e.searchFrom
 		var keys [][]byte
-		disk.ScanLater(r.State, func() { keys, from = theirs.OutdatedBy(ours, from) }, func() {
+		disk.ScanLater(e.State, func() { keys, from = theirs.OutdatedBy(ours, from) }, func() {
 			e.busy, e.outdated, e.searchFrom, e.searched = false, keys, from, from == ""
 		})
 	}
@@ -191,28 +199,27 @@ func (e *Eraser) mergeOutdated() bool {
 }
 
 func (e *Eraser) streamsTrimmed() bool {
-	return !e.replica.regional.WouldTrim(e.streams) && e.deletionsCollected()
+	return !e.regional.WouldTrim(e.streams) && e.deletionsCollected()
 }
 
 func (e *Eraser) repliesForgotten() bool {
-	ledgers := e.replica.ledgers()
+	ledgers := e.presentLedgers()
 	return ledgers[0].Generation() >= e.ledgers[0] && ledgers[1].Generation() >= e.ledgers[1]
 }
 
 // markLogs comes after all else, so the checkpoints that let these entries go also delete the rows that have been waited for.
 func (e *Eraser) markLogs() bool {
-	e.logs = [...]*consensus.Forgetting{consensus.Forget(e.replica.regionalLog), consensus.Forget(e.replica.strongLog)}
+	e.logs = [...]*consensus.Forgetting{consensus.Forget(e.regionalLog), consensus.Forget(e.strongLog)}
 	return true
 }
 
 func (e *Eraser) logsForgotten() bool {
-	r := e.replica
 	regionalDone, strongDone := e.logs[0].Step(), e.logs[1].Step()
 	ended := func(bool) { e.busy = false }
 	switch {
 	case !regionalDone && !e.logs[0].Known():
 		e.busy = true
-		r.submitInBackground(erasureWork, r.regionalLog, regional.Cover(0, hlc.Vector{}), ended)
+		e.submitInBackground(erasureWork, e.regionalLog, regional.Cover(0, hlc.Vector{}), ended)
 	case !strongDone && !e.logs[1].Known():
 		e.busy = true
 		e.passStrongLog(ended)

@@ -18,10 +18,12 @@ import (
 // So it goes in rounds. A region's leader answers one once it shows the past so far, and has nothing left to expire or
 // reclaim by the question's times. Its answer is all that it then shows. It needs version.Fifth.
 type inquiry struct {
-	replica *Replica
-	dueBy   hlc.Timestamp
-	past    hlc.Vector
-	rounds  int // that have ended
+	*shardLogs
+	ask func(holder topology.NodeID, asked question)
+
+	dueBy  hlc.Timestamp
+	past   hlc.Vector
+	rounds int // that have ended
 
 	// These are of the round that is open. Number is random, as a probe's is.
 	number   uint64
@@ -43,16 +45,15 @@ func (q *inquiry) learnWrites() bool   { return q.reach(1) }
 func (q *inquiry) learnReclaims() bool { return q.reach(inquiryRounds) }
 
 func (q *inquiry) reach(rounds int) bool {
-	r := q.replica
 	if q.rounds >= rounds {
 		return true
 	}
 	if q.number == 0 {
-		q.number = r.Random.Uint64() | 1
-	} else if r.Clock.Since(q.askedAt) < reaskAfter {
+		q.number = q.Random.Uint64() | 1
+	} else if q.Clock.Since(q.askedAt) < reaskAfter {
 		return false
 	}
-	q.askedAt = r.Clock.Elapsed()
+	q.askedAt = q.Clock.Elapsed()
 	asked := question{number: q.number, past: q.past}
 	if q.rounds >= 1 {
 		asked.dueBy = q.dueBy
@@ -61,9 +62,9 @@ func (q *inquiry) reach(rounds int) bool {
 		asked.reclaimedBy = max(q.dueBy, q.past.Latest())
 	}
 	for region := range hlc.Region(hlc.Regions) {
-		for _, holder := range r.Cluster.HoldersIn(r.shard, region) {
+		for _, holder := range q.Cluster.HoldersIn(q.shard, region) {
 			if !q.answered.Has(region) {
-				r.ask(holder, asked)
+				q.ask(holder, asked)
 			}
 		}
 	}
@@ -76,7 +77,7 @@ func (q *inquiry) takeAnswer(from topology.NodeID, number uint64, shown hlc.Vect
 		return
 	}
 	q.shown = q.shown.Join(shown)
-	q.answered = q.answered.With(q.replica.Cluster.Nodes[from].Region)
+	q.answered = q.answered.With(q.Cluster.Nodes[from].Region)
 	if q.answered == everyRegion {
 		q.past, q.number, q.answered = q.shown, 0, 0
 		q.rounds++
