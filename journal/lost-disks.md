@@ -8,7 +8,7 @@ copy and were lost all the same ([F10](bugs/F10-surviving-copy-deleted.md)). One
 Clones with the old hosts' identities went on in the same way ([K18](bugs/K18-clones-replace-a-region.md)).
 
 Two promises conflicted. P3 says that no write is lost while a copy survives, and P35 said that such a region recovers unasked.
-Nothing inside the cluster can tell a destroyed disk from one on a shelf, so one had to give way, and P3 is the customer's.
+Nothing inside the cluster can tell a destroyed disk from one on a shelf, so one had to give way, and to lose no write matters more.
 
 ## The rule
 
