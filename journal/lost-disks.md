@@ -171,6 +171,8 @@ and in the second P35 and P40 demand that the shard goes on by itself. Such a ru
 Clones that also copy the disks are two machines with one identity and one state.
 
 The converse has a price. If two members lack a write, one may be a snapshot and the other a laggard. Nothing is then at risk, but the disks are those of a run with two snapshots, so the shard waits.
+Seed 40001961 met that, once in 2,500, and was reported as stuck. The simulator's operator now strikes the one snapshot in such a pair, having checked that both logs really end before the third's.
+`TestASnapshotBesideALaggardWaitsAsTwoSnapshotsDo` plays both runs.
 
 ## Needless waits
 

@@ -399,6 +399,9 @@ func (g *Group) Life() uint64 { return g.proof.memento.life }
 // Applied returns the latest entry applied.
 func (g *Group) Applied() raftlog.Point { return g.applied }
 
+// Last returns the latest entry in the member's log.
+func (g *Group) Last() raftlog.Point { return g.log.Last() }
+
 // Dirty reports whether Flush has work to do.
 func (g *Group) Dirty() bool { return g.dirty || g.forwarding() }
 

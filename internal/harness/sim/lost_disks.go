@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // A diskOperator stands in for a person who gives up lost disks when status asks, and who knows what was done to the machines.
@@ -34,9 +36,50 @@ func (o diskOperator) watch() {
 		}
 		return
 	}
-	if awaited := r.awaitedDisks(); !r.keepsLostDisks && slices.ContainsFunc(awaited, o.explainsWait) {
-		r.strikeEarlierDisks(awaited...)
+	if r.keepsLostDisks {
+		return
 	}
+	if awaited := r.awaitedDisks(); slices.ContainsFunc(awaited, o.explainsWait) {
+		r.strikeEarlierDisks(awaited...)
+	} else if lost := slices.IndexFunc(awaited, o.isSnapshotBesideLaggard); lost >= 0 {
+		r.strikeEarlierDisks(awaited[lost]) // the laggard's disk is right, so the shard must go on without a word for it
+	}
+}
+
+// isSnapshotBesideLaggard reports whether a machine has lost its disk, and a regional log waits for it and for one other machine,
+// which both truly lack some of the third's log. Those are the very disks that two snapshots would leave.
+func (o diskOperator) isSnapshotBesideLaggard(machine *world.Machine) bool {
+	if !o.hasLostDisk(machine) {
+		return false
+	}
+	return slices.ContainsFunc(machine.Status().Replicas, func(replica status.Replica) bool {
+		named := replica.Regional.WaitingFor
+		if !replica.Regional.LostDisks || len(named) != 2 || !slices.Contains(named, machine.Name) {
+			return false
+		}
+		var ofNamed, ofOthers raftlog.Point // the longest logs
+		shard := topology.ShardID(replica.Shard)
+		for _, holder := range o.run.roster(shard, machine.Region) {
+			longest := &ofOthers
+			if slices.Contains(named, holder.Name) {
+				longest = &ofNamed
+			}
+			if last := regionalLogEnd(holder, shard); longest.Before(last) {
+				*longest = last
+			}
+		}
+		return ofNamed.Before(ofOthers)
+	})
+}
+
+// regionalLogEnd is zero for a machine that is down, or has yet to open the shard.
+func regionalLogEnd(machine *world.Machine, shard topology.ShardID) (last raftlog.Point) {
+	machine.Visit(func(n *node.Node) {
+		if held := n.Replica(shard); held != nil {
+			last = held.Logs()[0].Last()
+		}
+	})
+	return last
 }
 
 // lossesOf counts strikes too, since a struck machine that returns has missed what its region did meanwhile.

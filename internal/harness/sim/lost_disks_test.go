@@ -710,6 +710,50 @@ func TestASnapshotStaysNamedWhenTheOtherThatLackedAWriteIsGone(t *testing.T) {
 	})
 }
 
+// Both runs leave two disks that lack a sent write. In the second they had a later write, which is on no other. So the first
+// must wait too, but the word for its one snapshot is enough, and loses nothing.
+func TestASnapshotBesideALaggardWaitsAsTwoSnapshotsDo(t *testing.T) {
+	t.Parallel()
+	// begin makes the sent write, and then cuts its keeper's power. The snapshots are from before it.
+	begin := func(s scene, lag func(machine *world.Machine)) (pair []*world.Machine, keeper *world.Machine, snapshots diskSupply) {
+		s.keepsLostDisks = true
+		s.Sleep(2 * time.Second)
+		pair, keeper = s.in(us)[:2], s.in(us)[2]
+		snapshots = backUp(pair)
+		lag(pair[1])
+		s.Sleep(time.Second)
+		s.visitAt(keeper).gets(causal, "HSET cart hat 1", "1")
+		s.Sleep(time.Second)
+		s.cutPower(keeper)
+		return pair, keeper, snapshots
+	}
+	t.Run("one snapshot", func(t *testing.T) {
+		stageWith(t, 2, sized(3, 1), func(s scene) {
+			pair, keeper, snapshots := begin(s, (*world.Machine).Crash)
+			s.swapDisks(pair[:1], snapshots)
+			startAll([]*world.Machine{pair[1], keeper})
+			s.Sleep(10 * time.Second)
+			s.awaitsDisksOf(pair...)
+			s.keepsLostDisks = false
+			s.awaitHealthy("stuck: a node does not become ready")
+			s.settlesOn("HGETALL cart", "[hat 1]")
+		})
+	})
+	t.Run("two snapshots", func(t *testing.T) {
+		stageWith(t, 2, sized(3, 1), func(s scene) {
+			pair, keeper, snapshots := begin(s, func(*world.Machine) {})
+			own := s.writeUnsentAt(pair)
+			s.swapDisks(pair, snapshots)
+			keeper.Start()
+			s.Sleep(10 * time.Second)
+			s.awaitsDisksOf(pair...)
+			s.swapDisks(pair, own)
+			s.awaitHealthy("stuck: a node does not become ready")
+			s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+		})
+	})
+}
+
 // Two lack a write that has left the region. The laggard's log, though none of it is in a checkpoint, shows that the other is an earlier host.
 func TestAnEarlierHostBesideALaggardNeedsNoOperator(t *testing.T) {
 	stageWith(t, 4, func(shape *Shape) {
