@@ -155,16 +155,18 @@ func TestOneConfirmationServesAllTheReadsThatWaitForIt(t *testing.T) {
 func TestARegionWhoseDisksWentBackShowsBareReadsNoLessThanBefore(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
-		old, reader, writer := backUp(s.in(us)), s.in(us)[0], s.in(eu)[0]
 		// What ap lacks, eu keeps in its stream, so us is not made to copy a table before it serves.
 		heal := s.isolate(s.in(ap)...)
+		s.Sleep(time.Second) // so that the snapshots have all that ap has, which the others let go of
+		old, reader, writer := backUp(s.in(us)), s.in(us)[0], s.in(eu)[0]
 		filler := strings.Repeat("v", 16<<10)
-		s.Together(500, func(index int) { s.raw(writer, command.Causal, "SET", fmt.Sprint("earlier", index), filler) })
+		s.Together(1500, func(index int) { s.raw(writer, command.Causal, "SET", fmt.Sprint("earlier", index), filler) })
 		write := s.must(writer, command.Causal, nil, "SET", "key", "new")
 		s.expectValue(s.must(reader, command.Causal, write, "GET", "key"), "new")
 		s.restartOn(us, old)
 		heal()
 		s.expectValue(s.mustBare(reader, "GET", "key"), "new")
+		s.expect(s.counter(us, "table copies") == 0, "the script needs the writes to come by their stream")
 	})
 }
 
