@@ -193,7 +193,28 @@ func (r *replacement) fill(ctx context.Context, began time.Time) error {
 	size := counts["snapshot_bytes"] / mebibyte
 	delete(counts, "snapshot_bytes")
 	fmt.Printf("ready in %.1f s, having copied %.0f MiB: %.0f MiB/s; %.0f MiB stored; %v\n", seconds, size, size/seconds, r.storedMiB(subject), counts)
+	if copying := r.copyingTime(began).Seconds(); copying > 0 {
+		fmt.Printf("the copying itself took %.1f s: %.0f MiB/s\n", copying, size/copying)
+	}
 	return nil
+}
+
+var snapshotStep = regexp.MustCompile(`time=(\S+) .*msg="(?:fetching|installed) a snapshot"`)
+
+// copyingTime is from the start of the subject's first snapshot to the end of its last. The rest of a repair does not grow with the data.
+func (r *replacement) copyingTime(began time.Time) time.Duration {
+	log, _ := os.ReadFile(r.path("data/" + subject + ".log")) // there is then no time to print
+	var moments []time.Time
+	for _, match := range snapshotStep.FindAllSubmatch(log, -1) {
+		moment, err := time.Parse(time.RFC3339, string(match[1]))
+		if err == nil && moment.After(began) {
+			moments = append(moments, moment)
+		}
+	}
+	if len(moments) == 0 {
+		return 0
+	}
+	return moments[len(moments)-1].Sub(moments[0])
 }
 
 var repairCount = regexp.MustCompile(`(?m)^tidemark_\w*?(?:\{event=")?(snapshots?_\w+|long_replays)\S* (\S+)$`)

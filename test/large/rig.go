@@ -37,6 +37,7 @@ type rig struct {
 	folder  string
 	cluster *dev.Cluster
 
+	seed      uint64
 	shards    int
 	lanes     int
 	dataFlags string
@@ -51,6 +52,7 @@ func (r *rig) addFlags(flags *pflag.FlagSet, items int, subjectCores, otherCores
 	flags.StringVar(&r.subjectCores, "cores", subjectCores, "the processors of "+subject+", as taskset names them")
 	flags.StringVar(&r.otherCores, "other-cores", otherCores, "those of all other processes")
 	flags.StringVar(&r.dataFlags, "data", "", "more `flags` for tidemark bench that shape the data")
+	flags.Uint64Var(&r.seed, "seed", 7, "names and shapes the data")
 	flags.IntVar(&r.shards, "shards", 0, "the cluster's shards (default two for each node of a region)")
 	flags.IntVar(&r.lanes, "lanes", 0, "each node's lanes (default by its share of the cores)")
 	flags.StringVar(&r.keep, "keep", "", "keep the cluster in this `folder`, so that it is loaded only once")
@@ -219,7 +221,7 @@ func (r *rig) profile(label string, length time.Duration) {
 }
 
 func (r *rig) benchWords(flags string) []string {
-	flags += fmt.Sprintf(" --seed 7 --items %d --users %[1]d %s", r.items, r.dataFlags)
+	flags += fmt.Sprintf(" --seed %d --items %d --users %[2]d %s", r.seed, r.items, r.dataFlags)
 	words := strings.Fields("bench " + flags)
 	if strings.Contains(flags, "--addresses") {
 		return words

@@ -13,7 +13,10 @@ type Stored struct{ disk.Space }
 func (t *Table) Stored() Stored { return Stored{t.space} }
 
 // Place returns where a cell comes in a stored table. Places sort as the rows do.
-func Place(key []byte, name string) string { return string(appendRowKey(nil, disk.Space{}, key, name)) }
+func Place(key []byte, name string) string {
+	var room [128]byte // most places are then allocated only once
+	return string(appendRowKey(room[:0], disk.Space{}, key, name))
+}
 
 // KeyAt returns the key that a place is in.
 func KeyAt(place string) string {

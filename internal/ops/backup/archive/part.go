@@ -55,7 +55,7 @@ func writePart(folder, name string, pages iter.Seq2[Page, error]) (part Part, er
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	hash := sha256.New()
-	frames, err := newFrameWriter(io.MultiWriter(file, hash))
+	frames, err := newFrameWriter(io.MultiWriter(&syncingFile{file: file}, hash))
 	if err != nil {
 		return part, err
 	}
@@ -69,6 +69,23 @@ func writePart(folder, name string, pages iter.Seq2[Page, error]) (part Part, er
 	part.Checksum = fmt.Sprintf("%x", hash.Sum(nil))
 	part.Bytes, err = file.Seek(0, io.SeekCurrent)
 	return part, err
+}
+
+// syncingFile syncs as it goes, while later pages are being fetched. The disk would otherwise begin only after the last.
+type syncingFile struct {
+	file          *os.File
+	unsyncedBytes int
+}
+
+func (f *syncingFile) Write(content []byte) (int, error) {
+	const mostUnsyncedBytes = 16 << 20
+	count, err := f.file.Write(content)
+	f.unsyncedBytes += count
+	if err == nil && f.unsyncedBytes >= mostUnsyncedBytes {
+		f.unsyncedBytes = 0
+		err = f.file.Sync()
+	}
+	return count, err
 }
 
 func writePages(to *frameWriter, pages iter.Seq2[Page, error]) (keys int64, _ error) {

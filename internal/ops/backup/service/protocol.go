@@ -1,6 +1,8 @@
 package service
 
 import (
+	"strings"
+
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -60,19 +62,25 @@ type Message struct {
 
 // Encode returns the message as one word of a command, or as a reply.
 func (m Message) Encode() string {
-	var w wire.Writer
-	w.Uint(uint64(m.Shard))
-	w.Fixed(m.Session)
-	w.Vector(m.Vector)
-	w.String(m.Place)
-	w.Blob(m.Data)
-	w.String(m.Cluster)
-	w.Stamp(m.Until)
-	w.Vector(m.Enough)
-	w.Bool(m.MayAbstain)
-	w.Stamp(m.Renewed)
-	w.Count(m.PageBytes)
-	return string(w.Bytes)
+	// The data may be megabytes, so it is copied only once, between what comes before and after it.
+	var before, after wire.Writer
+	before.Uint(uint64(m.Shard))
+	before.Fixed(m.Session)
+	before.Vector(m.Vector)
+	before.String(m.Place)
+	before.Count(len(m.Data))
+	after.String(m.Cluster)
+	after.Stamp(m.Until)
+	after.Vector(m.Enough)
+	after.Bool(m.MayAbstain)
+	after.Stamp(m.Renewed)
+	after.Count(m.PageBytes)
+	var whole strings.Builder
+	whole.Grow(len(before.Bytes) + len(m.Data) + len(after.Bytes))
+	whole.Write(before.Bytes)
+	whole.Write(m.Data)
+	whole.Write(after.Bytes)
+	return whole.String()
 }
 
 // Decode reads what Encode wrote. The message shares its memory.
