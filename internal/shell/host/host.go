@@ -270,6 +270,7 @@ func (h *host) live(ctx context.Context) error {
 	}
 	h.retire()
 	front.Close()
+	h.backups.Close()
 	h.stopLanes()
 	return errors.Join(err, h.log.Close(), h.state.Close())
 }

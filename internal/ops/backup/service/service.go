@@ -42,6 +42,8 @@ type Service struct {
 
 	mutex    sync.Mutex
 	sessions map[sessionID]*session
+
+	readingAhead sync.WaitGroup
 }
 
 // New returns the service of a core, whose lanes' events inLane runs and waits for.
@@ -49,6 +51,9 @@ func New(cluster string, layout func() *topology.Map, self topology.NodeID, core
 	inLane func(lane *node.Node, event func()) (ran bool)) *Service {
 	return &Service{cluster: cluster, layout: layout, region: layout().Nodes[self].Region, core: core, inLane: inLane, sessions: map[sessionID]*session{}}
 }
+
+// Close waits until the service has stopped reading the store. It must follow the last Run.
+func (s *Service) Close() { s.readingAhead.Wait() }
 
 // Run runs the words that follow BACKUP.
 func (s *Service) Run(ctx context.Context, words []string) (string, error) {

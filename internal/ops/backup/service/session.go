@@ -165,10 +165,23 @@ func (s *Service) read(request Message) (reply Message, err error) {
 		if found.watch == nil {
 			return errUnwatched
 		}
-		reply.Data, reply.Place = found.snapshot.page(request.Place, max(pageBytes, request.PageBytes))
+		reply.Data, reply.Place = found.snapshot.ahead.take(found.snapshot, pageRequest{request.Place, max(pageBytes, request.PageBytes)})
 		return nil
 	})
+	if reply.Place != "" {
+		s.readingAhead.Go(func() { s.prepareNextPage(idOf(request)) })
+	}
 	return reply, err
+}
+
+// prepareNextPage does nothing if the session has ended meanwhile.
+func (s *Service) prepareNextPage(id sessionID) {
+	_ = s.use(id, func(found *session) error {
+		if found.snapshot != nil {
+			found.snapshot.ahead.prepare(found.snapshot)
+		}
+		return nil
+	})
 }
 
 func (s *Service) release(id sessionID) {

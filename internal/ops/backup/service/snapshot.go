@@ -20,6 +20,8 @@ type snapshot struct {
 	// These are as in table.Table, for the later writes.
 	cancels    bool
 	changeover table.Changeover
+
+	ahead readAhead
 }
 
 type placed struct {
