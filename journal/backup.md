@@ -100,3 +100,27 @@ So 200 MiB/s on this machine would take 6 GiB/s of disk and 64 cores by way of t
 | Stage files on all nine replicas, and install them by one entry in each region | No stream would have those keys. A region that is put back on older disks takes what it lacks from streams, and would serve without them. |
 
 Each needs a new rule in recovery, where a mistake is a silent loss.
+
+### A third try
+
+A profile of a backup showed that a node spent a quarter of its time copying each finished page, and then stood idle while the page travelled. The tool synced each file only at its end.
+Nine nodes with three lanes held 912 MiB of the shop's data on the disk of a quiet 32-core EPYC machine. The three builds took turns three times. Each started the cluster, and took two backups.
+
+| seconds | 4 s after the start, while the nodes warm their caches | the next backup |
+| --- | --- | --- |
+| before | 3.41, 3.33, 2.96 | 2.45, 2.47, 2.31 |
+| with fewer copies, and a sync every 16 MiB | 3.39, 2.94, 2.97 | 2.42, 2.20, 2.23 |
+| and with the node making the next page meanwhile | 3.13, 2.81, 2.79 | 2.70, 1.93, 1.96 |
+
+That is a gain of about a fifth in the median, with one run that was slower. **Most of the earlier miss was the crowded host,** since the old code reached 369 to 395 MiB/s here.
+
+**The restore's profile had nothing to take.** No function has over 5% but copying, whose 16% is spread over a dozen callers. These are single runs with the same backup.
+
+| the nodes' files | lanes | seconds | MiB/s | the nodes' CPU-seconds | MiB that each wrote |
+| --- | --- | --- | --- | --- | --- |
+| on the one disk | 3 | 48.9 | 19 | 392 | 3,750 to 4,030 |
+| in memory | 2 | 19.5 | 47 | 363 | |
+| in memory | 6 | 14.4 | 63 | 307 | |
+
+The disk took 715 MiB/s throughout the first run, and the last used 22 of the 32 cores. So both are bound by the one machine that nine nodes share. We suspected that too few of
+the backup's files were read at once to keep all lanes busy, but all six were. The aim of 200 MiB/s stays missed, and the restore is unchanged.

@@ -134,3 +134,17 @@ A move also ran at its floor on a disk that was late anyway. That is right for o
 Seed 1002 with `--moves --bank` ended with one archived row on a disk, 45 s after every key had been deleted. An archive is reviewed only at a checkpoint, and an idle log makes none.
 The last entry had been large, and no later one told the members that all had it. An idle log now drops an archive that adds nothing to it.
 One that does hold more still stays until the next entry, even if the laggard has caught up meanwhile. That is bounded by the node's share for archives, and a round of erasure removes it.
+
+## A move's pace
+
+The 97 MiB/s of a move had counted the planner's steps, which take 2 to 3 s whatever the size. `test/large` now also times the copying alone. We then tried to let a move
+tolerate more delay as it slows, as a refill does: 2 ms at 400 MiB/s, rising to 8 ms at 100. Twelve nodes shared the disk of a 32-core EPYC machine, and
+about 1,250 MiB moved beside 30,000 requests a second. Each is one run, on the same cluster, and the second followed the first.
+
+| | MiB/s of the copying | with the steps | a second's worst weak p99 at the other nodes, ms: before; during |
+| --- | --- | --- | --- |
+| 2 ms at any pace | 173 | 130 | 10 to 12; 12 to 28 |
+| more when slower | 213 | 174 | 19 to 30; 15 to 27 |
+
+The second run began with a worse tail, so it cannot show what the speed costs. A move that tolerates 8 ms would take most of a write's limit of 10, and nothing waits for a move.
+So the pace stays as it was, and the aim of 200 MiB/s is narrowly missed on a disk that twelve nodes share. [The patch](move-pace.patch) is kept.
