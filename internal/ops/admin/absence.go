@@ -3,6 +3,8 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/command"
@@ -35,6 +37,7 @@ func (a *Answer) unfounded() bool {
 // findAbsences explains each node that gave no report. One that is running must not be taken for dead.
 func (o *Overview) findAbsences() {
 	var unfounded []string
+	refusing := map[string][]string{} // by their reason
 	for _, answer := range o.Nodes {
 		switch {
 		case answer.Report != nil:
@@ -48,8 +51,7 @@ func (o *Overview) findAbsences() {
 		case answer.onAClone():
 			o.addProblem(answer.Name+" cannot join: "+answer.Error, "It joins by itself once that is done.")
 		case answer.TurnedAway():
-			o.addProblem(fmt.Sprintf("%s turned you away: %s.", answer.Name, answer.Error),
-				"Log in as an admin, with --user and --password-file.")
+			refusing[answer.Error] = append(refusing[answer.Error], answer.Name)
 		case answer.distrusted:
 			o.addProblem(fmt.Sprintf("%s is running, but its certificate is not trusted: %s.", answer.Name, answer.Error),
 				"If your own ca.pem is current, "+distrustRemedy+".")
@@ -60,6 +62,10 @@ func (o *Overview) findAbsences() {
 			o.addProblem(fmt.Sprintf("%s does not answer: %s.", answer.Name, answer.Error),
 				"Start it, or see its log. Restart no other node until it is back.")
 		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(refusing)) {
+		o.addProblem(fmt.Sprintf("%s turned you away: %s.", strings.Join(refusing[reason], ", "), reason),
+			"Log in as an admin, with --user and --password-file.")
 	}
 	if len(unfounded) == 0 {
 		return
