@@ -16,27 +16,59 @@ import (
 type keyWait struct {
 	index   uint64
 	rounds  int
-	fetches *int          // that this round still waits for
-	heardAt time.Duration // when the round began, or one of those last ended
-	// movedAt is when the count of Host.Foreseen was last seen to have grown.
-	foreseen int
-	movedAt  time.Duration
+	fetches *int // that this round still waits for
+	vigil   fetchVigil
 	// expected is the last entry whose keys were sent for during a wait.
 	expected uint64
+}
+
+// fetchVigil tells a disk that has stopped answering from fetches that are only queued. A log that gave up behind
+// another's would read its keys in the core, which holds up the queue, so that the next gave up too.
+type fetchVigil struct {
+	heardAt  time.Duration // when the round began, or one of its fetches last ended
+	lookedAt time.Duration
+	foreseen int // Host.Foreseen, as of then
+	// silence is how long the core has listened in vain for any fetch to end.
+	silence time.Duration
+}
+
+// hear notes that a round has begun, or that one of its fetches has ended.
+func (v *fetchVigil) hear(now time.Duration, foreseen int) {
+	*v = fetchVigil{heardAt: now, lookedAt: now, foreseen: foreseen}
+}
+
+// hopes reports whether to go on waiting for so many fetches.
+func (v *fetchVigil) hopes(now time.Duration, foreseen, fetches int, heartbeat time.Duration) bool {
+	const longestInQueue = 20 * time.Second // after a cut, each of a lane's logs may have 2,000 keys in it
+	// No fetch can end while the core is busy with a long event, so that is not the disk's silence.
+	v.silence += min(now-v.lookedAt, heartbeat)
+	v.lookedAt = now
+	if foreseen != v.foreseen {
+		v.foreseen = foreseen
+		v.silence = 0
+	}
+	// To give up costs a read in the core for each key, so a disk's hiccup is no reason to if there are many.
+	patience := max(heartbeat, min(time.Duration(fetches)*time.Millisecond, time.Second))
+	return v.silence < patience && now-v.heardAt < longestInQueue
 }
 
 // mostKeyRounds allows for a fetch that a checkpoint overtakes, which brings nothing.
 const mostKeyRounds = 2
 
 // commandsOf passes over commands in pieces, whose own size dwarfs the fetch of a key.
+// The last piece still has a preamble, which may reveal many writes.
 func commandsOf(entry *raftpb.Entry) (preamble, commands []byte, found bool) {
 	r := wire.NewReader(entry.Data)
 	_, kind := openEntry(r)
-	if entry.GetType() != raftpb.EntryNormal || kind != commandsEntry {
+	if entry.GetType() != raftpb.EntryNormal || (kind != commandsEntry && kind != lastPieceEntry) {
 		return nil, nil, false
 	}
 	r.Uint()
-	return r.Blob(), r.Rest(), true
+	preamble = r.Blob()
+	if kind == lastPieceEntry {
+		return preamble, nil, true
+	}
+	return preamble, r.Rest(), true
 }
 
 // expect looks at entries before their turn, within a budget as large as that for applying. It reports whether any is left.
@@ -67,7 +99,7 @@ func (g *Group) expectCommands(commands []byte) {
 	eachCommand(commands, func(_, command []byte) { g.config.Machine.Expect(g.State, command) })
 }
 
-// awaitsKeys reports whether to put off applying the next entry. If no key has come for a heartbeat it does not,
+// awaitsKeys reports whether to put off applying the next entry. If no key has come for a while it does not,
 // so that a disk which has stopped answering stops the node, and the others take over its logs.
 func (g *Group) awaitsKeys(entry *raftpb.Entry) bool {
 	if !g.config.Machine.Partial() {
@@ -78,22 +110,9 @@ func (g *Group) awaitsKeys(entry *raftpb.Entry) bool {
 		wait.index = entry.GetIndex()
 		wait.rounds = 0
 	} else if *wait.fetches > 0 {
-		return g.Clock.Since(wait.heardAt) < g.config.Heartbeat || g.keysMayBeQueued()
+		return wait.vigil.hopes(g.Clock.Elapsed(), g.Foreseen(), *wait.fetches, g.config.Heartbeat)
 	}
 	return wait.rounds < mostKeyRounds && g.sendForKeys(entry)
-}
-
-// keysMayBeQueued reports whether the queue of fetches that all the logs share is moving. A log that gave up behind
-// another's would read its keys in the core, which holds up the queue, so that the next gave up too.
-func (g *Group) keysMayBeQueued() bool {
-	const longestInQueue = 20 * time.Second // after a cut, each of a lane's logs may have 2,000 keys in it
-	wait := &g.member.keys
-	if count := g.Foreseen(); count != wait.foreseen {
-		wait.foreseen, wait.movedAt = count, g.Clock.Elapsed()
-	}
-	// To give up costs a read in the core for each key, so a disk's hiccup is no reason to if there are many.
-	patience := max(g.config.Heartbeat, min(time.Duration(*wait.fetches)*time.Millisecond, time.Second))
-	return g.Clock.Since(wait.movedAt) < patience && g.Clock.Since(wait.heardAt) < longestInQueue
 }
 
 // sendForKeys starts a round, and reports whether it has anything to wait for.
@@ -102,8 +121,7 @@ func (g *Group) sendForKeys(entry *raftpb.Entry) bool {
 	fetches := new(int)
 	wait.fetches = fetches
 	wait.rounds++
-	wait.foreseen = g.Foreseen()
-	wait.heardAt = g.Clock.Elapsed()
+	wait.vigil.hear(g.Clock.Elapsed(), g.Foreseen())
 	preamble, commands, found := commandsOf(entry)
 	if !found {
 		return false
@@ -116,7 +134,7 @@ func (g *Group) sendForKeys(entry *raftpb.Entry) bool {
 		g.budget.bytes -= spent / effortInBudget
 	}, func() {
 		*fetches--
-		wait.heardAt = g.Clock.Elapsed()
+		wait.vigil.hear(g.Clock.Elapsed(), g.Foreseen())
 		g.dirty = g.dirty || *fetches == 0
 	})
 	if *fetches == 0 {
