@@ -233,7 +233,7 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 // ExpectEntry implements consensus.Machine.
 func (m *Machine) ExpectEntry(store disk.Store, encoded []byte) {
 	m.streams.beginForecast()
-	m.spans.expectedLeap = 0
+	m.spans.expected = leapForecast{}
 	m.expectReveals(store, decodePreamble(encoded).frontier)
 }
 
@@ -242,8 +242,8 @@ func (m *Machine) expectReveals(store disk.Store, frontier hlc.Vector) {
 	if !m.data.table.Awaiting() {
 		return
 	}
-	m.spans.expectedLeap = max(m.spans.expectedLeap, m.spans.LeapWithin(frontier))
-	m.streams.eachAdmitted(frontier, m.spans.both(m.spans.expectedLeap), func(delta wire.Reader) bool {
+	m.spans.expectLeap(frontier)
+	m.streams.eachAdmitted(frontier, m.spans.both(m.spans.expected.end), func(delta wire.Reader) bool {
 		start := delta
 		expectDelta(store, m.data.table.ExpectForeseen(store, cell.KeyOf(&start)), delta)
 		m.data.table.Charge(0, delta.Remaining())

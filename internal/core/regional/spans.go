@@ -58,8 +58,7 @@ type spans struct {
 	folding []*heldSpan
 	// The rest is no part of the replicated state.
 	lastStep FoldStep
-	// expectedLeap is the time to which the log's next entry will switch, as far as it has been looked at, or zero.
-	expectedLeap hlc.Timestamp
+	expected leapForecast
 }
 
 // spansHeader is spans' share of the header, from version.Third on.

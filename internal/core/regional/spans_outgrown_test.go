@@ -107,18 +107,26 @@ func TestAStepOfAFoldAwaitsItsBlocks(t *testing.T) {
 
 // eu's writes came in batches, and depend on us's span. So only the entry that switches admits them.
 func TestAnEntryThatSwitchesAwaitsTheKeysOfWhatItRevealsAndFolds(t *testing.T) {
-	const keys = 200
+	const keys, both = 200, "in the span and in a batch "
 	sender, follower, m := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
-	for _, name := range []string{"span", "batch"} {
+	for _, name := range []string{"span", both} {
 		m.each(t, keys, func(key string) []string { return []string{"SET", name + key, "1"} })
 	}
 	sender.Apply(Cover(1.9e15, hlc.Vector{}))
 	sender.do(t, "SET", "first", "old") // only a batch can tell of the stream's epoch
 	m.hear(sender)
 	sender.each(t, keys, func(key string) []string { return []string{"SET", "span" + key, "new"} })
-	follower.hear(sender)
+	// These lie beyond what the cursor reads ahead.
+	sender.each(t, outgrownKeys, func(key string) []string {
+		return []string{"SET", "in between " + key, strings.Repeat("x", outgrownBytes)}
+	})
+	sender.each(t, keys, func(key string) []string { return []string{"INCR", both + key} })
+	for follower.Position(us).RevealedNumber < sender.Position(us).Number {
+		follower.beginEntry()
+		follower.hear(sender)
+	}
 	for key := range keys {
-		follower.increment(t, fmt.Sprint("batch", key), sender.Visible())
+		follower.increment(t, fmt.Sprint(both, key), sender.Visible())
 	}
 	target := max(sender.clock, follower.clock) + 1
 	applyAll([]*Machine{sender, follower}, Cover(target, hlc.Vector{}))

@@ -46,6 +46,7 @@ type Lookup struct {
 	rows       *Rows
 	key        []byte
 	first, end int // the disk has the blocks before end
+	mostBytes  int // of the blocks that may stay
 	blocks     [][]byte
 }
 
@@ -55,7 +56,16 @@ func (r *Rows) BeginLookup(key []byte, block int) *Lookup {
 	if !lacks {
 		return nil
 	}
-	return &Lookup{rows: r, key: key, first: first, end: r.durable()}
+	return &Lookup{rows: r, key: key, first: first, end: r.durable(), mostBytes: mostFetchedBytes}
+}
+
+// BeginEarlyLookup is BeginLookup for a span that is about to lie over its table. Many keys' blocks then stay together.
+func (r *Rows) BeginEarlyLookup(key []byte, block int) *Lookup {
+	lookup := r.BeginLookup(key, block)
+	if lookup != nil {
+		lookup.mostBytes = mostEarlyBytes
+	}
+	return lookup
 }
 
 // Read runs in the background, and returns the size of what it has read.
@@ -75,4 +85,4 @@ func (l *Lookup) Read() (size int) {
 }
 
 // Finish leaves all that was read in memory, at least until another block is read.
-func (l *Lookup) Finish() { l.rows.addFetched(l.first, l.blocks...) }
+func (l *Lookup) Finish() { l.rows.addFetched(l.mostBytes, l.first, l.blocks...) }

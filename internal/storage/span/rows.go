@@ -21,6 +21,9 @@ const (
 const (
 	// mostFetchedBytes bounds the blocks that are kept after a lookup. They need last only until their key is folded.
 	mostFetchedBytes = 1 << 20
+	// mostEarlyBytes is that bound before the span lies over its table, when no key can be folded yet.
+	// It has room for the keys of one entry.
+	mostEarlyBytes = 16 << 20
 	// aheadBytes is how much is read at a time for a reader that goes through the blocks in order.
 	aheadBytes = 512 << 10
 )
@@ -207,14 +210,19 @@ func (r *Rows) Block(block int) []byte {
 		var found bool
 		content, found = r.space.Get(r.rowKey(blockRows, block))
 		invariant.Check(32, found, "a block of a span is not on the disk")
-		r.addFetched(block, content)
+		r.addFetched(mostFetchedBytes, block, content)
 	}
 	return content
 }
 
 // addFetched keeps some consecutive blocks. It makes room first, so that they do not push out one another.
-func (r *Rows) addFetched(first int, blocks ...[]byte) {
-	for r.fetchedBytes > mostFetchedBytes {
+// It drops only about twice their size, since those that were read early may be about to be used.
+func (r *Rows) addFetched(mostBytes, first int, blocks ...[]byte) {
+	least := r.fetchedBytes
+	for _, content := range blocks {
+		least -= 2 * len(content)
+	}
+	for r.fetchedBytes > max(mostBytes, least) {
 		oldest := r.fetchOrder[0]
 		r.fetchOrder = r.fetchOrder[1:]
 		r.fetchedBytes -= len(r.fetched[oldest])

@@ -70,11 +70,15 @@ func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
 	}
 	record, cached := t.cached(key, getting)
 	t.Charge(1, len(key)+len(t.working.packed))
-	if t.folding.mayLackBlocks(key, record.mark) {
+	mayCome, comesFromDisk := t.folding.mayComeFor(key)
+	if comesFromDisk || t.folding.mayLackBlocks(key, record.mark) {
 		return true, nil
 	}
 	if !cached {
 		return t.mayStore(key), nil
+	}
+	if mayCome && record.lacksElements() {
+		return true, nil
 	}
 	if record.inPart() && !t.unfolded(record) {
 		record.AvoidDisk()
@@ -95,6 +99,7 @@ type awaiting struct {
 func (t *Table) Await(expect, done func()) (fetches int) {
 	gathered := awaiting{done: done}
 	t.awaiting = &gathered
+	t.folding.coming = nil
 	t.forgetDue()
 	expect()
 	t.awaiting = nil

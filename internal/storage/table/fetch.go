@@ -147,7 +147,8 @@ func (t *Table) join(store disk.Store, whose turn, key []byte, entriesToo bool, 
 	case f == nil && !t.mayFetchMore(whose):
 		return false
 	case f == nil:
-		entriesToo = entriesToo || t.folding.shared.Load().mayAddTo(key, 0) // as in lacksForWrite
+		mayCome, _ := t.folding.mayComeFor(key)
+		entriesToo = entriesToo || mayCome || t.folding.shared.Load().mayAddTo(key, 0) // as in lacksForWrite
 		f = &pendingFetch{table: t, store: store, key: string(key), entriesToo: entriesToo, room: usualFetchBytes}
 		if ahead {
 			f.ahead = true

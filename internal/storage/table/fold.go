@@ -7,7 +7,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/invariant"
-	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/span"
 )
 
@@ -32,6 +31,8 @@ type Layer struct {
 // folding is a table's layers.
 type folding struct {
 	layers []*Layer
+	// coming is those that the log's next entry will add. They only decide what is fetched.
+	coming []*Layer
 	// lastMark is what a key bears once it has been folded from all of them.
 	lastMark uint64
 	shared   atomic.Pointer[layerSet] // nil if there are none
@@ -69,6 +70,7 @@ func (t *Table) SetLayers(layers []*Layer) {
 	f := &t.folding
 	earlier := f.layers
 	f.layers = layers
+	f.coming = nil
 	f.fragments = nil
 	f.decoded = cell.Delta{}
 	f.parts = nil
@@ -217,62 +219,4 @@ func (f *folding) mayReadDisk() bool {
 		}
 	}
 	return false
-}
-
-// awaitsBlocks reports whether folding a key would wait for a layer's blocks.
-func (t *Table) awaitsBlocks(key []byte) bool {
-	if !t.folding.mayReadDisk() {
-		return false
-	}
-	_, onDisk := t.pending(key, t.Known(key).mark)
-	return onDisk
-}
-
-// mayLackBlocks is awaitsBlocks for a fold that comes in a later event.
-func (f *folding) mayLackBlocks(key []byte, mark uint64) bool {
-	return f.mayReadDisk() && slices.ContainsFunc(f.layers, func(layer *Layer) bool {
-		block, pending := layer.find(key, mark)
-		return pending && !layer.Rows.HeldFor(key, block)
-	})
-}
-
-// beginLookups returns the reads that a fetch must make besides that of the key's rows. The key's mark is no help,
-// since the cache may lose it meanwhile.
-func (f *folding) beginLookups(key []byte) (lookups []*span.Lookup) {
-	for _, layer := range f.layers {
-		block, pending := layer.find(key, 0)
-		if !pending {
-			continue
-		}
-		if lookup := layer.Rows.BeginLookup(key, block); lookup != nil {
-			lookups = append(lookups, lookup)
-		}
-	}
-	return lookups
-}
-
-// finishLookups folds a key that has just been fetched. Its blocks would not stay in memory until it is used.
-func (t *Table) finishLookups(key []byte, lookups []*span.Lookup) {
-	for _, lookup := range lookups {
-		lookup.Finish()
-	}
-	if len(lookups) > 0 {
-		t.Peek(key)
-	}
-}
-
-// NextBlock returns the first of a layer's blocks that has not been passed. It may wait for the disk.
-func (t *Table) NextBlock(layer *Layer) []byte {
-	if !layer.Rows.InMemory(layer.Passed) {
-		t.cache.waits++
-	}
-	return layer.Rows.Block(layer.Passed)
-}
-
-// ExpectAhead has the present Await wait for the blocks that follow those which a layer's owner has passed.
-func (t *Table) ExpectAhead(store disk.Store, layer *Layer) {
-	layer.Rows.ReadAhead(store, layer.Passed)
-	if layer.Rows.AwaitAhead(t.awaiting.done) {
-		t.awaiting.fetches++
-	}
 }
