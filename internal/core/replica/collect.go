@@ -105,7 +105,9 @@ func (c *collector) tick() {
 	if c.regional.CollectionPresses() {
 		horizon = max(horizon, pressed)
 	}
-	mayScout, mayCollect := c.drops > 0 && c.scoutMay > 0, !c.collecting.running && !c.stalled
+	mayScout := c.drops > 0 && c.scoutMay > 0
+	// A fold may last minutes. It would refuse each round, after every replica had looked up that round's keys.
+	mayCollect := !c.collecting.running && !c.stalled && !c.regional.Folding()
 	if !mayScout && !mayCollect || !c.regional.HasDeletionBy(horizon) { // which spares decoding it at every tick
 		return
 	}
