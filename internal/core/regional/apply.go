@@ -214,15 +214,7 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 		r.Stamp()
 		m.expectKeys(store, r)
 	case receiveCommand:
-		// These are revealed too much later for the processor's cache, but not for the node's.
-		for records := wire.NewReader(DecodeBatch(r).Records); records.More() && m.data.table.Foresees(); {
-			record := wire.NewReader(records.Blob())
-			decodeStreamed(record)
-			eachKey(*record, func(key []byte) bool {
-				m.data.table.Foresee(store, key)
-				return true
-			})
-		}
+		m.foreseeBatch(store, DecodeBatch(r))
 	case foldCommand:
 		m.spans.expectFold(store, decodeSize(r))
 	case collectCommand:

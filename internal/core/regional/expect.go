@@ -57,6 +57,23 @@ func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
 	}
 }
 
+// foreseeBatch starts to fetch the keys of a batch. They are revealed too much later for the processor's cache, but
+// not for the node's, unless they wait behind a backlog. They would then be evicted first, and so be read twice.
+func (m *Machine) foreseeBatch(store disk.Store, batch Batch) {
+	keys, position := m.data.table, &m.streams.positions[batch.Origin]
+	if hidden := position.Number - position.RevealedNumber; hidden > uint64(max(keys.RoomAhead(), mostRevealedInEntry)) {
+		return
+	}
+	for records := wire.NewReader(batch.Records); records.More() && keys.Foresees(); {
+		record := wire.NewReader(records.Blob())
+		decodeStreamed(record)
+		eachKey(*record, func(key []byte) bool {
+			keys.Foresee(store, key)
+			return true
+		})
+	}
+}
+
 // expectDelta is expectParts for an encoded delta.
 func expectDelta(store disk.Store, large *table.Record, encoded wire.Reader) {
 	if large != nil {

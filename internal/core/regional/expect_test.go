@@ -61,3 +61,20 @@ func TestExpectingStopsAtItsAllowance(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysBehindABacklogAreNotFetchedBeforeTheirTurn(t *testing.T) {
+	const writes = 2000
+	origin, m := servingMachine(t, us), servingMachine(t, eu)
+	m.do(t, "SET", "0", "stays on disk")
+	m = m.restarted(t)
+	store := m.data.space.Reader.(*memory.Store)
+	for _, name := range []string{"early", "late"} {
+		origin.each(t, writes, func(key string) []string { return []string{"SET", name + key, "1"} })
+		receive := Receive(origin.batchFor(m))
+		m.Expect(store, receive)
+		if fetching := m.data.table.Fetching([]byte(name + "0")); fetching != (name == "early") {
+			t.Errorf("%s writes: fetching is %v", name, fetching)
+		}
+		m.Apply(receive)
+	}
+}
