@@ -126,7 +126,7 @@ func (k *call) onFinished(finished *attempt) (ended bool, err error) {
 		return true, k.verdict(ErrClosed)
 	}
 	// A read has no outcome to settle, so it need not wait for its other attempts.
-	if !k.mayRetry() && (len(k.inFlight) == 0 || (k.once == "" && !k.failure.passing())) {
+	if !k.mayRetry() && (len(k.inFlight) == 0 || (k.once == "" && !k.failure.Passing())) {
 		return true, k.verdict(nil)
 	}
 	k.space.next.Reset(k.pause())
@@ -162,7 +162,7 @@ func (k *call) mayRetry() bool {
 	if k.failure != nil && k.failure.saysStranded() && !k.partial {
 		return false
 	}
-	return (k.failure == nil || k.failure.passing()) && time.Until(k.deadline) > 2*k.margin && !tooLate(k.deadline)
+	return (k.failure == nil || k.failure.Passing()) && time.Until(k.deadline) > 2*k.margin && !tooLate(k.deadline)
 }
 
 // retry sends another attempt if the flow allows one, and returns when to look again. A call that is not allowed one
@@ -284,7 +284,7 @@ func (k *call) noteFailure(failed *attempt) {
 	} else {
 		k.noteRefusal(failed, now)
 	}
-	if k.failure == nil || k.failure.passing() {
+	if k.failure == nil || k.failure.Passing() {
 		k.failure = failed.err
 	}
 }

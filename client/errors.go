@@ -115,7 +115,8 @@ func (e *Error) saysOtherUserSent() bool {
 	return e.Is(ErrInvalid) && strings.HasPrefix(e.Message, "another user has already sent this command")
 }
 
-// passing reports whether another attempt might succeed.
-func (e *Error) passing() bool {
+// Passing reports whether the same call might succeed later. That includes ErrUnknown, after which a write
+// must be repeated under its id; see Session.Once.
+func (e *Error) Passing() bool {
 	return e.Is(ErrUnknown) || e.Is(ErrNoQuorum) || e.Is(ErrBehind) || e.Is(ErrOverloaded) || e.Is(ErrUnavailable)
 }

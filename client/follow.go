@@ -74,7 +74,7 @@ func (s *Session) Follow(ctx context.Context, level Level, key, cursor string) i
 
 func mayPass(ctx context.Context, err error) bool {
 	failure, is := errors.AsType[*Error](err)
-	return is && failure.passing() && !errors.Is(err, ErrClosed) && !errors.Is(err, ctx.Err())
+	return is && failure.Passing() && !errors.Is(err, ErrClosed) && !errors.Is(err, ctx.Err())
 }
 
 func rest(ctx context.Context, length time.Duration) {

@@ -86,7 +86,7 @@ func missed(err error) bool {
 	if !known {
 		return errors.Is(err, context.DeadlineExceeded)
 	}
-	return failure.passing() && !errors.Is(err, ErrUnknown) && !errors.Is(err, ErrClosed) &&
+	return failure.Passing() && !errors.Is(err, ErrUnknown) && !errors.Is(err, ErrClosed) &&
 		!errors.Is(err, context.Canceled)
 }
 
