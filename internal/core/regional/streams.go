@@ -31,6 +31,7 @@ type streams struct {
 	revealEffort    table.Effort
 	revealedInEntry [hlc.Regions]int
 	forecast        forecast
+	tooManyHidden   tooManyHidden
 
 	// Reused from one call to the next.
 	scratch    wire.Writer

@@ -47,9 +47,21 @@ func (s *streams) AboutToChange(past hlc.Vector) (keys map[string]bool, few bool
 	return keys, examined <= mostExamined
 }
 
+// tooManyHidden is a past that would reveal more writes than hidesNoWriteTo examines, and so would any that includes it.
+// Behind a backlog, thousands of requests ask at every tick. This only saves them the reading.
+type tooManyHidden struct {
+	past     hlc.Vector
+	queues   [hlc.Regions]*backlog.Queue
+	revealed hlc.Vector // it holds until either of these changes
+}
+
 // hidesNoWriteTo reports whether it is sure that past would reveal no other region's write to a key.
 func (s *streams) hidesNoWriteTo(key []byte, past hlc.Vector) bool {
 	const mostExamined = 256
+	found := tooManyHidden{queues: s.queues, revealed: revealed(s.positions)}
+	if known := &s.tooManyHidden; known.queues == found.queues && known.revealed == found.revealed && known.past.Within(past) {
+		return false
+	}
 	examined, hidden := 0, false
 	for _, origin := range s.region.Others() {
 		// Vectors grow only within an epoch. If an operator vouched for disks that had gone
@@ -57,11 +69,22 @@ func (s *streams) hidesNoWriteTo(key []byte, past hlc.Vector) bool {
 		if position := &s.positions[origin]; position.Revealed < min(position.Epoch, past[origin]) {
 			return false
 		}
-		s.eachHidden(origin, past, func(written []byte) bool {
-			examined++
-			hidden = hidden || examined > mostExamined || bytes.Equal(written, key)
-			return !hidden
+		s.queues[origin].Read(s.positions[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
+			r := wire.NewReader(record)
+			needed := decodeStreamed(r).vector.Without(s.region)
+			if !needed.Within(past) {
+				return false
+			}
+			found.past.Raise(&needed)
+			return eachKey(*r, func(written []byte) bool {
+				examined++
+				hidden = hidden || examined > mostExamined || bytes.Equal(written, key)
+				return !hidden
+			})
 		})
+	}
+	if examined > mostExamined {
+		s.tooManyHidden = found
 	}
 	return !hidden
 }

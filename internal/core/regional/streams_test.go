@@ -203,3 +203,25 @@ func TestABatchIsCutWhereItsSenderWouldHaveStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortPastIsStillExaminedAfterALongOne(t *testing.T) {
+	const writes = 300
+	origin, m := servingMachine(t, us), servingMachine(t, eu)
+	origin.do(t, "SET", "first", "1")
+	m.hear(origin)
+	var pasts []hlc.Vector
+	for key := range writes {
+		origin.do(t, "SET", fmt.Sprint(key), "1")
+		pasts = append(pasts, origin.Visible())
+	}
+	m.Apply(Receive(origin.batchFor(m)))
+	for _, hidden := range []int{writes, 200, 280, writes, 1} {
+		if shows := m.Shows([]byte("other"), pasts[hidden-1]); shows != (hidden <= 200) {
+			t.Fatalf("with %d writes hidden, another key shows: %v", hidden, shows)
+		}
+	}
+	m.Apply(Cover(0, pasts[100]))
+	if !m.Shows([]byte("other"), pasts[writes-1]) {
+		t.Error("what was too many is not examined again once some of it shows")
+	}
+}
