@@ -42,6 +42,9 @@ const (
 	// The requests that a hiccup held up are slow too, but they finish together and the queue is then gone.
 	// So a throttle closes only once slow ones, and no others, have been finishing for this long, and so many have.
 	lasting, leastSlow = 400 * time.Millisecond, 32
+	// It also closes on a shorter queue, of so many margins, if that stands for longer. In a flood the least busy region would
+	// otherwise stay just short of slow, and go on taking writes that the other regions must apply.
+	queuedMargins, queueLasting = 3, time.Second
 	// A closed throttle opens once it has refused nothing for this long.
 	calm = 2 * time.Second
 	// drainTime is for the queue that formed before the throttles closed.
@@ -58,9 +61,8 @@ type Throttle struct {
 	inProgress int
 	// base is how long a request takes with no queue.
 	base, learntAt time.Duration
-	// slowSince is when the first of an unbroken run of slow requests finished, or zero, and slowAt when the latest did.
-	slowSince, slowAt time.Duration
-	slowCount         int
+	// These are the latest requests, if they were slow, and if they waited in a queue.
+	slowRun, queuedRun streak
 
 	// limit is zero while the throttle is open.
 	limit        float64
@@ -94,7 +96,7 @@ func (t *Throttle) Refuses(timeout time.Duration, excused int, now time.Duration
 	}
 	if now-t.refusedAt > calm {
 		t.limit = 0
-		t.slowSince = 0
+		t.slowRun, t.queuedRun = streak{}, streak{}
 		t.learntAt = now
 	}
 	return false
@@ -135,19 +137,33 @@ func (t *Throttle) watch(took, timeout time.Duration, pressure Pressure, now tim
 	if t.kind.mayLag {
 		slow = time.Duration(float64(slow) * Patience(timeout))
 	}
-	if took <= slow {
-		t.slowSince = 0
-		return
-	}
-	if t.slowSince == 0 || now-t.slowAt > calm {
-		t.slowSince = now
-		t.slowCount = 0
-	}
-	t.slowAt = now
-	t.slowCount++
-	if pressure == Crowded && now-t.slowSince >= lasting && t.slowCount >= leastSlow {
+	t.slowRun.note(took > slow, now)
+	t.queuedRun.note(!t.kind.mayLag && took > t.base+queuedMargins*t.kind.margin, now)
+	if pressure == Crowded && (t.slowRun.hasLasted(lasting) || t.queuedRun.hasLasted(queueLasting)) {
 		t.close(took, now)
 	}
+}
+
+// streak is an unbroken run of requests that took too long.
+type streak struct {
+	firstAt, lastAt time.Duration // when they finished
+	count           int
+}
+
+func (s *streak) note(tooLong bool, now time.Duration) {
+	if !tooLong {
+		s.count = 0
+		return
+	}
+	if s.count == 0 || now-s.lastAt > calm {
+		*s = streak{firstAt: now}
+	}
+	s.lastAt = now
+	s.count++
+}
+
+func (s *streak) hasLasted(length time.Duration) bool {
+	return s.count >= leastSlow && s.lastAt-s.firstAt >= length
 }
 
 // learnBase follows the quicker requests. It rises only with time, so that a queue which grows is not taken for it.

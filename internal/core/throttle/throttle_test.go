@@ -91,6 +91,19 @@ func TestAHiccupRefusesNothing(t *testing.T) {
 	}
 }
 
+func TestAQueueShortOfSlowIsCutOnlyOnceItHasStood(t *testing.T) {
+	m := newModel(1, 3)
+	m.offer(0.3, time.Second)
+	m.freeAt = m.now + 150*time.Millisecond
+	if o := m.offer(1, time.Second); o.refused > 0 || o.p99() > Local.slow {
+		t.Errorf("in its first second %d were refused, and the p99 was %v", o.refused, o.p99())
+	}
+	m.offer(1, time.Second)
+	if o := m.offer(1, time.Second); o.p99() > 100*time.Millisecond {
+		t.Errorf("in its third the p99 was still %v", o.p99())
+	}
+}
+
 // A throttle that took the slow disk for a queue would stay at its least for good.
 func TestADelayThatIsNoQueueStopsRefusalsInTheEnd(t *testing.T) {
 	m := newModel(1, 3)
