@@ -28,6 +28,17 @@ func shareMemory(memoryBytes, keyBytes int) cacheBudget {
 	return cacheBudget{keyBytes, max(leastCacheBytes, min(keyBytes, spareBytes-keyBytes)/2)}
 }
 
+// shareLocalMemory is for one of a local cluster's nodes, which share a machine with each other and with their user.
+// Each has the usual caches. On a large machine its keys have more: what they would on its part of half the memory.
+func shareLocalMemory(memoryBytes, nodes int) cacheBudget {
+	alone := shareMemory(memoryBytes, 0)
+	part := shareMemory(memoryBytes/2/nodes, 0)
+	return cacheBudget{
+		keyBytes:   max(part.keyBytes, min(alone.keyBytes, node.DefaultLimits().CacheBytes)),
+		blockBytes: min(alone.blockBytes, pebblestore.DefaultCacheBytes),
+	}
+}
+
 // usableMemory returns the machine's memory, or the limit of the process's container if that is less.
 func usableMemory(machine, container memlimit.Provider) (int, error) {
 	total, err := machine()
@@ -44,9 +55,8 @@ func (h *host) budgetCaches() {
 		h.Logger.Warn("cannot tell how much memory there is, so the caches are small; set cache_mib", "error", err)
 	}
 	h.caches = shareMemory(memoryBytes, h.Config.CacheMiB<<20)
-	if h.Identity != nil && h.Config.CacheMiB == 0 { // a local cluster's nodes share one machine
-		h.caches.keyBytes = min(h.caches.keyBytes, node.DefaultLimits().CacheBytes)
-		h.caches.blockBytes = min(h.caches.blockBytes, pebblestore.DefaultCacheBytes)
+	if h.Identity != nil && h.Config.CacheMiB == 0 {
+		h.caches = shareLocalMemory(memoryBytes, len(h.Identity.Map.Nodes))
 	}
 	h.Logger.Info("sized the caches",
 		"memory_mib", memoryBytes>>20, "keys_mib", h.caches.keyBytes>>20, "blocks_mib", h.caches.blockBytes>>20)

@@ -43,3 +43,19 @@ func TestAContainersLimitCountsOnlyIfItIsLessThanTheMachineHas(t *testing.T) {
 		}
 	}
 }
+
+func TestALocalClusterGrowsItsCachesOnlyWithinHalfOfTheMachine(t *testing.T) {
+	usual := shareLocalMemory(16<<30, 9)
+	for _, nodes := range []int{3, 9, 180} {
+		for memory := 16 << 30; memory < 1<<42; memory *= 2 {
+			got := shareLocalMemory(memory, nodes)
+			fits := nodes*(got.keyBytes+got.blockBytes+fixedBytes) <= memory/2
+			if got.keyBytes < usual.keyBytes || (got != usual && !fits) {
+				t.Errorf("each of %d nodes on %d bytes got %+v", nodes, memory, got)
+			}
+		}
+	}
+	if large := shareLocalMemory(128<<30, 9); large.keyBytes < 2*usual.keyBytes {
+		t.Errorf("nine nodes on 128 GiB got only %+v each", large)
+	}
+}
