@@ -67,7 +67,7 @@ The busiest lanes were 40 to 85% busy in those first seconds, so **the limit has
 log and to a checkpoint. With the strong logs' snapshots and the clients' own writes, that is more than the disk's burst of 10 GiB, before any compaction. In the short runs the disk wrote three times the spans' size while they
 arrived, and almost four times more in the fold. Once it was slow, leaders changed over 200 times, and some merged again. No pace can give both 15 s and quick commits there.
 
-The next step is still to write each block once, and outside Pebble. Nine machines would also have nine disks.
+Nine machines would also have nine disks.
 
 Two changes came from a shorter run that met the same limit, and are in the run above. A fold pauses for longer while a quarter of the writes take twice their usual time. And throttles did not take the wait for a sync for a queue ([the patch](heal-disk-delay.patch)).
 The second was then taken out: it lets in a crowd that `TestACrowdIsRefusedOnlyWhileWritesAreSlow` wants refused, and the run showed no gain from it. Both were also in the [trials of floods](overload.md#a-second-look).
@@ -76,7 +76,7 @@ The run also had hundreds of thousands of failures in its first seconds, which w
 a write with an id, and the generator then took them for down. It now closes idle connections, as the clients do. The next runs had no such failures.
 
 **The last release heals sooner.** These are one run each on the EPYC, with the same command and the mended generator. The new code ran second on the same disk, which may have cost it, but its earlier run took 54 s.
-So we take it for a regression, and have not traced it. The changes of leader are the first lead. Neither healed before the load stopped, at 40 s, and no answer was wrong.
+It was a regression, whose cause is [below](#the-regression-was-in-pebble). Neither healed before the load stopped, at 40 s, and no answer was wrong.
 
 | | 18d0064d | 42d44817 |
 | --- | ---: | ---: |
@@ -84,6 +84,54 @@ So we take it for a regression, and have not traced it. The changes of leader ar
 | weaker requests that failed in their own regions | 7,929 | 12,371 |
 | the worst second's causal p99, ms | 1,532 | 893 |
 | changes of leader | 50 | 205 |
+
+## The regression was in Pebble
+
+We suspected the changes of leader, the slower pace and the two lanes. **The cause was none of those, and the changes of leader were only its effect.** A shorter trial makes about six minutes' writes, 13 million in all:
+
+    scripts/benchmarks catch-up --peak 400000 --calm-seconds 2 --prepare-seconds 4 --cut-seconds 128 --cut-speed 3 \
+        --after-seconds 36 --flags=--skip-books
+
+Beside it we read the size of every file once a second, and added up the growth by kind. Each row is one run on the EPYC. The last two had 32 s of load after the heal.
+
+| code | Pebble's tables grew, MiB/s: in the cut; in the heal's first 15 s | every level worked after | worst second's causal p99 | failed, of weaker requests that stayed | changes of leader in the heal |
+| --- | --- | ---: | ---: | ---: | ---: |
+| the last release, 18d0064d, whose tables also hold the keys | 115 to 169; 178 to 323 | 25.9 s | 436 ms | 0 | 8 |
+| 3bdac738 | 160 to 224; 180 to 561 | never: `ap` had 263 of 420 MiB after 45 s, and the trial was ended | | | hundreds, from the cut on |
+| the same, with its folders in memory | 162 to 311; 242 to 925 | 18.9 s | 336 ms | 0 | 0 |
+| mended | 67 to 77; 82 to 191 | 26.9 s | 256 ms | 0 | 0 |
+| mended, with [throttles that close sooner](overload.md#closing-on-a-standing-queue) than those released | 76 to 91; 68 to 124 | 34.4 s | 1,393 ms | **50,779** | 18 |
+
+The run in memory cleared the pace and the lanes. It also showed that Pebble wrote far more than before, though [the keys had left it](sorted-runs.md).
+
+**A checkpoint's rows are ingested as one table, and that table had come to hold the catalog of runs too.** The catalog's keys sort last, so the table reached across every later log. Before, the
+tables of twelve logs lay side by side in one sublevel. Now each made a sublevel of its own, so there were 24 after ten seconds and not after two minutes, and each compaction rewrote the whole base level.
+Nine tenths of those bytes were backlogs and spans, which are written in order and never changed.
+
+We recorded all that one node gave to Pebble, and replayed it into stores with each remedy. The first column of figures is the record itself, of 67 s. The second is 20 s of its cut, repeated
+for 140 s with rising keys. That part happens to have no small batches, and so no flushes.
+
+| where tables end | MiB rewritten, of 244 added | of 898 added |
+| --- | ---: | ---: |
+| nowhere, as it was | 188 | 2,132 |
+| nowhere, with the catalog's rows left out, which is much like the last release | 0 | 0, with 20 sublevels yet to compact |
+| at the catalog | 62 | 333 |
+| an ingested batch also around what it adds to a queue, but the output of flushes and compactions nowhere | 118 | 88 |
+| that, and the output at the catalog | 59 | 68 |
+| **that, and the output at the end of each growing queue** (`pebblestore/borders.go`) | **40** | **56** |
+| that, and the output between any two logs | 45 | not tried |
+
+Pebble ingests several tables atomically, so no format has changed. A table that overlaps nothing goes straight to the last level, as 857 of the 898 MiB did. It can do so only if no older table
+spans the place where its queue grows, which is why compactions must end their tables there too. To do that for every queue of every log would make each flush of an idle node write hundreds of files.
+So only a queue that has grown by a mebibyte in one batch has a border, and only for a minute.
+
+**The mend ends the regression, and does not reach the aim.** The good run is level with the last release. In the bad one the disk stopped for half a second, 16 s into the heal, and the throttles closed.
+In the good run the host took a quarter of the processors for the first minute of the cut, which had a p99 of 2.5 s and changes of leader of its own. What is left:
+
+- With no disk at all, six minutes' writes took 19 s, and the p99 was 30 to 336 ms. So neither 15 s nor 50 ms can be had from the disk alone.
+- The keys' runs write 70 to 125 MiB a second in the cut, so `us` and `ap` together still wrote 170 to 214, where the last release wrote 146 to 173.
+- The catalog's small tables still stack up, one sublevel for each checkpoint. They are cheap to compact, but they start compactions every ten seconds.
+- A span's blocks still go to the log and then to a checkpoint.
 
 ## What failed, and what was not built
 

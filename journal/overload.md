@@ -59,7 +59,7 @@ release before had refused none. It now takes a second. The floods above were me
 
 ## A second look
 
-The aim is still missed, and nothing here has changed the product. A build whose limits could be set at run time took two floods of 10 s on 12 EPYC cores, once for each row. The ranges are of the last seven seconds.
+The aim is still missed. A build whose limits could be set at run time took two floods of 10 s on 12 EPYC cores, once for each row. The ranges are of the last seven seconds.
 The flood of writes was 400,000 a second, on four connections from each thread to each node.
 
 | | the shop: thousands answered; read p99; write p99 | writes: thousands answered; causal write p99 |
@@ -69,9 +69,37 @@ The flood of writes was 400,000 a second, on four connections from each thread t
 | that, with a margin of 40 ms, and not 25 | 816 to 901; 186 to 461; 336 to 1,028 | 130 to 158; 261 to 541 |
 
 - **The least busy region never closes its throttles.** In a run of 17 s, a node of `ap` had hundreds of writes in progress for one shard throughout, while `us` was down to eight, and had to apply them all. Closing at 80 ms
-  is the best of the rows. It was not taken, since loaders that keep thousands of writes in progress would then be refused, and those were not tried.
+  is the best of the rows. A form of it was [taken later](#closing-on-a-standing-queue).
 - **A flood on two connections a node closes nothing.** Each may have 1,024 requests open, which the core answers in time, and the rest wait for a second in the sockets. The server takes that for a loader. The
   benchmark's flood of writes had become such a one, and now has more connections.
 - **The lanes are starved.** In the shop's flood a leader's lane got half a core, and its clients' loop the other half, since a server refuses only enough to keep up. Leaders handed over 40 to 100 times in each pair of floods.
 - **A quota for starved nodes lost.** While writes were slow, a lane was busy and threads waited for processors, the server cut the rate at which it took any request ([the patch](overload-quota.patch)). In one run the shop fell to about
   400,000 answers a second, and the write p99 was still 197 to 557. The regions that were not yet refusing took what the others gave up. A second trial, with throttles that closed at 80 ms, ended without a result, and we did not learn why.
+
+## Closing on a standing queue
+
+**A fixed 80 ms was wrong.** The same figure caps what a throttle learns as its time with no queue. So beside a disk that takes 120 ms it never opened again, and
+`TestADelayThatIsNoQueueStopsRefusalsInTheEnd` had 44,438 of 45,038 requests refused. The bound is therefore 75 ms above that learnt time, and the old one of 250 ms stays beside it.
+
+`scripts/benchmarks overload --floods shop,writes` gave these figures. The ranges are of the fourth to seventh second, in milliseconds. The EPYC's runs alternated, two each way. The last two rows are one run each, on a Xeon.
+
+| a throttle closes | the shop: thousands answered; read p99; write p99; in doubt | writes: thousands answered; p99 |
+| --- | --- | --- |
+| EPYC, at 250 ms | 746 and 787; 276 to 389; 532 to 1,098; 3,525 and 1,965 | 136 and 147; 157 to 561 |
+| EPYC, also at 75 ms above its base, for 0.4 s | 967 and 883; 114 to 242; 199 to 500; none | 127 and 136; 100 to 150 |
+| Xeon, at 250 ms | 728; 301 to 379; 492 to 918; 3,016 | 106; 338 to 518 |
+| **Xeon, also at 75 ms above its base, for 1 s** | 880; 120 to 208; 291 to 434; 236 | 126; 212 to 256 |
+
+Every cluster was healthy within 1.7 s of a flood's end. The generator shed 3.1 to 3.5 million of the shop's requests by itself under the old rule, and under one million with the new.
+
+**The cost** was looked for with the rule of 0.4 s, which refuses sooner than the one that was taken.
+
+- Bench's load had no refusal in three runs, and took as long as before.
+- One connection that kept 1,024 writes of 4 KB open, each for about 150 ms, had none either. Nor had a plain pipeline.
+- A restore's writes pass no throttle, and an import repeats what is refused. Neither was run for this.
+- In [a heal](heal.md#the-regression-was-in-pebble), seconds with a p99 of up to 297 ms refused nobody who had stayed. Then the disk stalled, writes took over a second, and 50,779 such requests failed.
+  The old rule would have closed too, but no run with it met such a stall, so we cannot say how many it would have refused.
+
+Because of that last doubt, the shorter queue must stand for a whole second. A flood lasts longer, and a hiccup at the peak should not.
+
+**The aim of a p99 under 100 ms is still missed,** by two to four times. Nothing was done about the starved lanes.

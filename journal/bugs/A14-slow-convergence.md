@@ -160,3 +160,5 @@ The heal now writes about 12 GiB, and ends before the disk slows.
 
 **Not run again** is the cut with the load left on. Expect it to be harder: the load's own writes then take most of what the disk can keep up, and after its leap `ap`'s core must fold each key as it is first used.
 That work cannot be paced.
+
+The later runs with the load on are in [the page on the heal](../heal.md#ten-minutes), with [a regression and its mend](../heal.md#the-regression-was-in-pebble).
