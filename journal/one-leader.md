@@ -122,7 +122,7 @@ That is a real trade. The figure that counts is the highest rate that holds, and
 a node's share of the cores to the nearest, which gives nine nodes on 32 cores two lanes each. A real machine's lanes are as before. `--lanes 1` is the cheaper cluster for light loads.
 
 **A run of 13 minutes at 400,000 then showed no gain.** Its quiet windows had a write p99 of about 15 ms, as earlier code's long runs had. The disk wrote 245 MiB a second, where it can keep up about 320,
-so late syncs are the first suspect. That has not been traced, and one lane has had no such run on this code. If it does no worse there, the second lane is not worth its CPU.
+so late syncs were the first suspect. [A later trace](long-runs.md) bore that out, and the second lane stays.
 
 Much of the cost at 200,000 came from each lane choosing its tempo by its own load, so that two kept the light tempo up to twice the rate. The choice now goes by the node's load.
 
