@@ -152,7 +152,7 @@ func (c cluster) testOpenReservationsAreNamed(t *testing.T) {
 	}
 	do(t, c.direct, "RESERVE", "stock:open", "second", 1, "PX", 3600_000)
 	do(t, c.direct, "CONFIRM", "stock:sold", "first")
-	lines := c.run(t, "", "export", "--prefix", "stock:").failed(t, `"stock:open": its open reservations`, "the 1 lines")
+	lines := c.run(t, "", "export", "--prefix", "stock:").failed(t, `"stock:open": its open reservations`, "(1 in all)")
 	expectLines(t, lines, stringLine("stock:open", "6")+stringLine("stock:sold", "7"))
 
 	counts := stringLine("stock:open", "10") + stringLine("stock:sold", "10") + stringLine("{stock:open}beside", "10")
