@@ -26,6 +26,7 @@ var encodingsOf = map[version.Number]string{
 	version.Purges: "4dd321c9c55c",
 	version.Third:  "703be5541ad2",
 	version.Fourth: "d34179d17d4d",
+	version.Fifth:  "7e57e602b4c2",
 }
 
 // A node takes a folder or a frame of its own version for its own, so an encoding must not change under that.
