@@ -80,6 +80,14 @@ func stageRebootInAPurge(t *testing.T, disks declaration, script func(scene)) {
 func TestARegionThatMayHaveGoneBackPurgesOnlyWithBothOthers(t *testing.T) {
 	stageRebootInAPurge(t, undeclared, func(s scene) {
 		s.expect(!s.leaderIs(ap, 0, hasPurged), "ap purged without eu, though its own log is in doubt")
+		// Its log recovers only once its disks have been checked against eu's, so eu returns for just that long.
+		startAll(s.in(eu)[1:])
+		s.atOnceWhen("ap's log has a leader", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).Reconciling) })
+		for _, machine := range s.in(eu)[1:] {
+			machine.Crash()
+		}
+		s.Sleep(20 * time.Second)
+		s.expect(!s.leaderIs(ap, 0, hasPurged), "ap purged with no answer from eu, though its own log is in doubt")
 	})
 }
 
