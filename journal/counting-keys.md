@@ -43,4 +43,7 @@ would change the table and leave the row.
 `DBSIZE` is still a `SCAN` on the wire, with a `COUNT` that no client can send. A leader that knows its count answers with it, and any other, or an older one, just scans.
 So it needed no gate. A table under spans does not know, since replicas fold at different times.
 
+**That reasoning missed a third place.** `Table.Splice`, a shortcut for another region's writes, changes a head row too. It took a `SET` or an increment over a tombstone,
+and the count then stayed one too low for good. The simulator did not notice. The fixtures did, once their test asked for `DBSIZE`. The shortcut now takes only cells that are live.
+
 The price is that a key past its deadline counts until it is marked, as in Redis. Every simulated run now compares each stored count with its table's rows.

@@ -15,8 +15,9 @@ type Splice struct {
 	OldSize, NewSize int
 }
 
-// Find reads a held cell and a write. It reports true if the write replaces a value, or advances a tally that the cell has,
-// and neither has anything of expiry, removals or scores. The merged cell then differs from the held one, and is live.
+// Find reads a held cell and a write. It reports true if the write replaces a value, or advances a live tally that the cell has,
+// and neither has anything of expiry, removals or scores. The merged cell then differs from the held one, and both are live.
+// So a splice never changes how many keys exist.
 func (s *Splice) Find(held, written *wire.Reader) bool {
 	heldAll, writtenAll := held.Unread(), written.Unread()
 	var ours, theirs Cell
@@ -26,7 +27,7 @@ func (s *Splice) Find(held, written *wire.Reader) bool {
 	case !simple || !alsoSimple:
 		return false
 	case theirs.present && ourTallies == 0 && theirTallies == 0:
-		if ours.stamp == 0 || !theirs.supersedes(&ours) {
+		if !ours.present || ours.stamp == 0 || !theirs.supersedes(&ours) {
 			return false
 		}
 		s.OldSize, s.NewSize = len(held.Blob()), len(written.Blob())
@@ -76,7 +77,7 @@ func (s *Splice) findTotal(held, written *wire.Reader, tallies, heldBytes int) (
 		heldTotal, _ := held.Uint(), held.Uint()
 		s.To = heldBytes - held.Remaining()
 		heldReset, _ := held.Uint(), held.Uint()
-		found = total > max(heldTotal, heldReset) && reset <= heldReset
+		found = total > heldTotal && heldTotal > heldReset && reset <= heldReset
 	}
 	return found
 }

@@ -26,7 +26,7 @@ func TestASpliceIsTheMerge(t *testing.T) {
 				spliced := slices.Concat(before[:splice.From], splice.With, before[splice.To:])
 				sized := splice.OldSize == held.Size() && splice.NewSize == merged.Size()
 				readWhole := !heldReader.More() && !writtenReader.More()
-				if !bytes.Equal(spliced, encoded(merged)) || held.Includes(written) || !merged.Live() || !sized || !readWhole {
+				if !bytes.Equal(spliced, encoded(merged)) || held.Includes(written) || !held.Live() || !merged.Live() || !sized || !readWhole {
 					t.Fatalf("seed %d: %+v and %+v give %+v", seed, held, written, splice)
 				}
 				if splice.From == 0 {
