@@ -44,6 +44,8 @@ would change the table and leave the row.
 So it needed no gate. A table under spans does not know, since replicas fold at different times.
 
 **That reasoning missed a third place.** `Table.Splice`, a shortcut for another region's writes, changes a head row too. It took a `SET` or an increment over a tombstone,
-and the count then stayed one too low for good. The simulator did not notice. The fixtures did, once their test asked for `DBSIZE`. The shortcut now takes only cells that are live.
+and the count then stayed one too low for good. The fixtures of version 3 showed that, once their test asked for `DBSIZE`. Our first guess was that any `DEL` and `SET` would do it, but a
+run of those counted right: since version 4 a deletion names its removal, and the shortcut declined such a cell. That leaves older tombstones and, by our reading, those of purges and retractions.
+The simulator had not met one. The shortcut now takes only cells that are live.
 
 The price is that a key past its deadline counts until it is marked, as in Redis. Every simulated run now compares each stored count with its table's rows.
