@@ -11,3 +11,29 @@ lone voter loses its lead. Both disks now seem to have voted under a founding th
 We expect the same rule to serve beside a vacant slot. It was left out there because it changes the recovery of every cluster, and had no independent test.
 
 **Test.** `TestMachinesThatRejoinALoneVoterAreNotTakenForSnapshotsByTheirOtherShards`, marked as known to fail.
+
+## The same fault beside a replaced machine
+
+**Found** by the standing check's `swap-storm`, with seed 988318 at `f38398f5`. It is not new: the script below fails at `3bdac738` with the same digests.
+The scenario is unchanged, so it ends as stuck whenever its dice and timing give this order.
+
+**How it shows.** Call a shard's machines K, S and V. V is down until its slot is vacant. An empty successor takes S's name, and recovers the log with K. Then K reboots,
+the original S is put back, and V starts. Every shard waits for the earlier disks of all three, although only one disk was exchanged.
+
+**Cause.**
+
+1. K vouches alone for the recovery with the successor, so that recovery is unclean. Its entry in the register names every machine of the roster as a host, V among them.
+2. After K's reboot, no proven disk knows of that recovery, so `withoutStaleProofs` takes V's proof away.
+3. `hasLostDisk` counts the original S, which is right. It also counts V, which is in the register and has missed the recovery, although V had no vote in it. Two lost disks could be a quorum.
+4. Each shard exposes S and V to its siblings, and those then name every disk in doubt, which adds K.
+
+**Why it was not mended.** We tried not counting an overruled member whose slot is vacant in the best log. That ended the wait in one seed of two. In the other, V came to call its own disk behind, and was counted again.
+The change also gives up some safety. Let K boot from a snapshot that lacks a write which never left the region, and which survives on the shelved successor. The nodes cannot tell that from the reboot above.
+Today they wait, and the write returns with the successor. With the change, a read gave the earlier value.
+
+We still count the wait as a bug. Such a snapshot is [outside the assumptions](../../docs/assumptions.md#a-snapshot-leaves-some-trace), and the same argument would make every power cut wait for an operator.
+
+**Remedies.** In the simulator, each of three ends the wait and keeps a write that had not left the region: putting the successor back, `trust-disks`, and the strike that `status` prints.
+Only the first is safe if K may be on a snapshot. The wait and `trust-disks` were also tried once on real processes, with the same result.
+
+**Tests.** `TestAMachineWhoseSlotWasVacantIsNotTakenForALostDisk`, marked as known to fail, and `TestTheWaitForAMachineWhoseSlotWasVacantEndsWithNoLoss`.
