@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the first run on many machines](where-the-time-goes.md#the-stall), the data was 20 times the caches. The region that returned from a ten-minute cut stalled for minutes,
+In [the first run on many machines](where-the-time-goes-first-run.md#the-stall), the data was 20 times the caches. The region that returned from a ten-minute cut stalled for minutes,
 and caught up only after a restart with large caches. Its lanes were reading the disk themselves. Such a read takes a millisecond or two, every log on the lane waits for it,
 and after a second the lane counts as stopped. Four causes were mended then. This page has the rest.
 
@@ -47,10 +47,16 @@ wrote twice as fast as usual, so the backlog of about 1.6 GiB was that of eight 
 Run C is no fair trial. All three regions had been restarted in the middle of run B's fold, and eu and ap were still folding when the cut healed. One of us's stores then could not write its spans
 fast enough, so that its node twice refused writes for some seconds. That also happened once in run B. In run C three spans were given up, and their streams went by batches, which gained nothing on the load.
 
+## On 36 machines
+
+[The second run](where-the-time-goes.md#the-heal) had all nine remedies. Ten of us's twelve nodes read 1 to 24 keys a second in the core, and the other two 85 and 90. The first run had up to 3,800.
+No node was restarted. But two slow machines lost their shards' spans, so the region could not leap, and it caught up only once the load had stopped.
+
 ## What is left
 
-**The stall is gone, but a cold heal at full load is still slow, and the returning region fails about half of its requests meanwhile.**
+**The stall is gone, but a cold heal at full load is still slow. The returning region fails a quarter to a half of its requests meanwhile, and in two runs of four it did not catch up under load.**
 
+- A sender that has given up a span does not try again for that target. One such stream then keeps its whole region from leaping. This should be mended first.
 - A region leaps only when its slowest stream is ready. A busy lane merges one span at a time, and only six of them during the cut.
 - The streams that are ready go on by batches meanwhile. Whatever has come in batches must be revealed after the next leap, key by key from the disk, and the shard refuses requests until then.
 - During the fold, a cold key that is in a span costs a second read. These machines were at their limit without that. At the pace that gives way to clients, the fold of 920 MiB was going to take 15 to 25 minutes. With no load it took about two.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [36 machines](where-the-time-goes.md), three requests in four came to a node that lacked their shard, and were forwarded to its leader. One machine of
+On [36 machines](where-the-time-goes-first-run.md), three requests in four came to a node that lacked their shard, and were forwarded to its leader. One machine of
 twelve was short of processor time, but not so slow that it gave up its leads, which takes round trips of 60 ms. Replies keep their order, so every connection
 to every node soon waited for that machine. The median causal read took 56 ms, against 9 when clients went straight to the leaders.
 

@@ -1,98 +1,123 @@
-# Every ten seconds of the run on 36 machines
+# Every ten seconds of the second run on 36 machines
 
 This is the output of `scripts/fleet windows` for [that run](where-the-time-goes.md#faults). Pairs are p50 / p99 in ms, of causal reads, causal writes and strong requests.
-"Network" is the round trip of TCP's handshake within a region. us-1 lost its power at 60 s and started again at 81. It was destroyed at 110, and an empty one started at 154.
-us was cut off from 220 to 823. Nineteen in twenty of its shoppers went to the others from 215 to 840.
+"Network" is the round trip of TCP's handshake within a region. us-1 lost its power at 60 s and started again at 80. It was destroyed at 111, and an empty one started at 154.
+us was cut off from 221 to 822. Nineteen in twenty of its shoppers went to the others from 215 to 840.
+The last window is left out. The generators were paused in its last second, until us had caught up, so its latencies are of that pause.
 
 | s | network | us: thousands a second | failed | read | write | strong | eu: thousands a second | failed | read | write | strong | ap: thousands a second | failed | read | write | strong |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
-| 0 | 6.0 / 45 | 310 | 1,253,503 | 159 / 2,261 | 242 / 2,212 | 1,491 / 2,048 | 334 | 309,976 | 44 / 446 | 63 / 1,999 | 334 / 1,122 | 197 | 63,025 | 37 / 195 | 46 / 1,663 | 283 / 1,049 |
-| 10 | 5.3 / 44 | 373 | 1,041,714 | 91 / 2,064 | 138 / 2,114 | 1,729 / 2,212 | 261 | 431,946 | 48 / 1,507 | 68 / 1,860 | 508 / 1,982 | 196 | 64,675 | 21 / 346 | 29 / 350 | 508 / 1,589 |
-| 20 | 5.6 / 45 | 428 | 595,962 | 73 / 905 | 99 / 1,688 | 383 / 1,892 | 320 | 430,509 | 55 / 1,458 | 77 / 1,753 | 399 / 2,032 | 200 | 19,621 | 19 / 231 | 26 / 643 | 336 / 1,114 |
-| 30 | 4.7 / 44 | 382 | 420,849 | 58 / 987 | 77 / 1,606 | 516 / 1,958 | 262 | 521,089 | 56 / 1,950 | 76 / 1,917 | 1,343 / 2,114 | 199 | 14,317 | 18 / 129 | 25 / 173 | 672 / 1,950 |
-| 40 | 4.7 / 38 | 402 | 414,482 | 62 / 537 | 77 / 1,352 | 336 / 1,237 | 270 | 582,849 | 50 / 2,040 | 66 / 2,245 | 226 / 2,015 | 198 | 10,144 | 32 / 142 | 38 / 226 | 330 / 1,737 |
-| 50 | 4.4 / 30 | 373 | 585,460 | 79 / 2,023 | 96 / 1,999 | 1,376 / 2,130 | 282 | 574,364 | 41 / 2,245 | 58 / 2,048 | 1,114 / 1,982 | 197 | 8,188 | 26 / 256 | 32 / 782 | 791 / 1,868 |
-| 60 | 4.2 / 31 | 226 | 845,414 | 283 / 2,163 | 1,057 / 2,146 | 334 / 1,892 | 347 | 470,362 | 43 / 1,769 | 56 / 1,163 | 403 / 1,966 | 200 | 70,565 | 31 / 983 | 38 / 1,376 | 545 / 1,901 |
-| 70 | 4.4 / 30 | 288 | 1,321,167 | 549 / 2,392 | 262 / 2,023 | 261 / 1,810 | 349 | 46,917 | 25 / 112 | 40 / 168 | 227 / 379 | 201 | 8,995 | 30 / 116 | 36 / 160 | 181 / 391 |
-| 80 | 4.9 / 33 | 302 | 1,286,547 | 365 / 2,408 | 182 / 2,048 | 258 / 1,679 | 346 | 31,998 | 41 / 161 | 57 / 270 | 281 / 598 | 193 | 2,322 | 22 / 254 | 28 / 467 | 242 / 926 |
-| 90 | 4.5 / 38 | 290 | 1,467,936 | 99 / 2,425 | 155 / 2,228 | 381 / 1,974 | 268 | 209,718 | 39 / 2,023 | 54 / 1,942 | 236 / 1,393 | 191 | 104,228 | 38 / 1,057 | 46 / 1,851 | 204 / 1,475 |
-| 100 | 4.4 / 39 | 286 | 1,299,700 | 141 / 2,212 | 483 / 2,179 | 285 / 2,277 | 356 | 442,742 | 51 / 1,974 | 72 / 1,794 | 322 / 1,950 | 187 | 123,801 | 36 / 1,237 | 44 / 1,769 | 301 / 1,933 |
-| 110 | 4.5 / 32 | 198 | 1,284,627 | 1,032 / 2,753 | 1,368 / 2,310 | 255 / 1,974 | 346 | 69,589 | 28 / 148 | 44 / 173 | 204 / 410 | 202 | 26,150 | 30 / 94 | 39 / 1,057 | 223 / 1,352 |
-| 120 | 4.6 / 35 | 251 | 1,838,879 | 1,204 / 2,310 | 602 / 2,130 | 252 / 1,958 | 341 | 75,521 | 30 / 161 | 45 / 182 | 225 / 461 | 201 | 0 | 27 / 142 | 36 / 198 | 244 / 457 |
-| 130 | 4.6 / 37 | 169 | 1,875,893 | 1,712 / 2,703 | 1,245 / 2,769 | 257 / 2,687 | 339 | 79,933 | 27 / 199 | 41 / 255 | 222 / 578 | 200 | 5,213 | 27 / 281 | 36 / 383 | 234 / 668 |
-| 140 | 4.5 / 41 | 238 | 2,199,876 | 1,360 / 2,458 | 1,352 / 2,195 | 356 / 1,925 | 274 | 318,605 | 46 / 1,982 | 60 / 1,917 | 272 / 1,909 | 191 | 81,810 | 21 / 1,688 | 34 / 1,843 | 301 / 1,925 |
-| 150 | 4.8 / 45 | 288 | 2,266,312 | 332 / 2,261 | 207 / 2,146 | 299 / 1,835 | 351 | 286,236 | 44 / 1,606 | 62 / 317 | 249 / 528 | 202 | 1,423 | 18 / 79 | 26 / 109 | 256 / 397 |
-| 160 | 4.6 / 42 | 250 | 1,632,859 | 145 / 2,277 | 176 / 2,195 | 1,860 / 2,114 | 301 | 131,480 | 38 / 1,024 | 55 / 1,024 | 227 / 1,425 | 179 | 383 | 26 / 725 | 34 / 1,098 | 246 / 1,352 |
-| 170 | 4.2 / 30 | 309 | 1,306,518 | 69 / 2,064 | 87 / 2,064 | 231 / 1,655 | 264 | 535,649 | 57 / 2,179 | 75 / 2,089 | 1,409 / 2,007 | 210 | 82,717 | 33 / 729 | 42 / 1,917 | 905 / 2,007 |
-| 180 | 4.3 / 35 | 277 | 1,182,414 | 105 / 2,261 | 139 / 2,195 | 1,606 / 2,114 | 336 | 607,297 | 66 / 1,524 | 87 / 1,851 | 913 / 1,991 | 196 | 30,190 | 32 / 868 | 43 / 1,540 | 782 / 1,950 |
-| 190 | 4.9 / 38 | 339 | 1,403,595 | 74 / 2,392 | 108 / 2,163 | 253 / 1,737 | 345 | 98,104 | 37 / 136 | 55 / 184 | 257 / 606 | 202 | 5,878 | 32 / 256 | 45 / 582 | 247 / 717 |
-| 200 | 4.4 / 44 | 289 | 1,098,590 | 88 / 2,228 | 121 / 2,048 | 266 / 2,015 | 346 | 58,679 | 28 / 125 | 41 / 170 | 237 / 494 | 201 | 5,866 | 20 / 210 | 32 / 293 | 224 / 512 |
-| 210 | 4.5 / 40 | 224 | 1,129,260 | 88 / 2,228 | 111 / 2,261 | 1,614 / 2,490 | 363 | 210,752 | 52 / 1,958 | 65 / 1,130 | 276 / 1,802 | 238 | 9,178 | 31 / 1,024 | 43 / 1,933 | 270 / 1,311 |
-| 220 | 3.7 / 36 | 31 | 28,659 | 8 / 2,056 | 14 / 2,007 | 461 / 461 | 443 | 2,147,718 | 120 / 2,015 | 168 / 1,974 | 403 / 1,942 | 357 | 280,883 | 50 / 1,597 | 62 / 1,393 | 387 / 1,925 |
-| 230 | 3.8 / 32 | 21 | 12,913 | 12 / 1,991 | 17 / 1,982 | 0 / 0 | 483 | 1,163,030 | 75 / 252 | 96 / 322 | 336 / 569 | 357 | 28,395 | 27 / 103 | 37 / 140 | 313 / 498 |
-| 240 | 4.4 / 36 | 23 | 13,074 | 13 / 1,958 | 19 / 1,933 | 0 / 0 | 507 | 1,008,681 | 71 / 465 | 105 / 1,212 | 362 / 1,450 | 351 | 31,683 | 25 / 101 | 35 / 138 | 301 / 516 |
-| 250 | 4.6 / 36 | 22 | 8,653 | 7 / 46 | 14 / 57 | 0 / 0 | 514 | 925,359 | 73 / 276 | 96 / 383 | 371 / 786 | 354 | 40,065 | 23 / 148 | 37 / 827 | 324 / 827 |
-| 260 | 4.6 / 40 | 21 | 8,848 | 10 / 45 | 16 / 1,036 | 0 / 0 | 520 | 852,310 | 82 / 291 | 123 / 602 | 389 / 782 | 353 | 14,268 | 28 / 457 | 40 / 979 | 305 / 758 |
-| 270 | 4.4 / 36 | 22 | 8,581 | 10 / 47 | 17 / 68 | 0 / 0 | 532 | 807,901 | 69 / 272 | 99 / 494 | 369 / 750 | 358 | 1,953 | 23 / 248 | 35 / 375 | 342 / 614 |
-| 280 | 4.5 / 37 | 22 | 8,539 | 19 / 1,311 | 27 / 1,036 | 0 / 0 | 531 | 773,200 | 64 / 268 | 88 / 362 | 371 / 856 | 353 | 377 | 26 / 261 | 39 / 375 | 326 / 975 |
-| 290 | 4.3 / 35 | 21 | 8,260 | 19 / 62 | 26 / 84 | 0 / 0 | 541 | 660,731 | 63 / 237 | 88 / 438 | 365 / 987 | 365 | 1,408 | 31 / 218 | 50 / 326 | 307 / 573 |
-| 300 | 4.7 / 40 | 22 | 8,744 | 15 / 375 | 23 / 1,270 | 0 / 0 | 530 | 779,872 | 64 / 226 | 90 / 293 | 344 / 618 | 356 | 24 | 27 / 184 | 40 / 270 | 293 / 553 |
-| 310 | 5.1 / 30 | 21 | 8,509 | 13 / 67 | 22 / 107 | 0 / 0 | 523 | 809,476 | 60 / 204 | 83 / 270 | 332 / 537 | 361 | 1 | 24 / 137 | 39 / 220 | 272 / 453 |
-| 320 | 4.7 / 29 | 22 | 8,736 | 9 / 47 | 16 / 80 | 0 / 0 | 532 | 807,828 | 63 / 426 | 90 / 934 | 344 / 1,180 | 354 | 1 | 26 / 137 | 38 / 193 | 268 / 465 |
-| 330 | 4.5 / 29 | 21 | 9,074 | 8 / 44 | 14 / 65 | 0 / 0 | 549 | 598,183 | 63 / 205 | 92 / 295 | 377 / 713 | 359 | 9,982 | 27 / 259 | 41 / 385 | 322 / 659 |
-| 340 | 4.3 / 31 | 22 | 9,520 | 8 / 29 | 14 / 45 | 0 / 0 | 553 | 602,685 | 58 / 195 | 87 / 262 | 348 / 745 | 356 | 11,977 | 23 / 153 | 36 / 226 | 287 / 545 |
-| 350 | 4.0 / 30 | 22 | 9,710 | 8 / 30 | 14 / 47 | 0 / 0 | 559 | 506,289 | 58 / 169 | 86 / 219 | 332 / 578 | 354 | 7,680 | 21 / 128 | 33 / 180 | 268 / 586 |
-| 360 | 4.2 / 38 | 21 | 10,227 | 7 / 26 | 12 / 32 | 0 / 0 | 522 | 790,602 | 63 / 216 | 91 / 279 | 377 / 729 | 355 | 11,466 | 28 / 205 | 42 / 303 | 324 / 795 |
-| 370 | 4.2 / 33 | 21 | 9,910 | 9 / 36 | 13 / 41 | 0 / 0 | 490 | 1,104,978 | 78 / 244 | 117 / 383 | 397 / 844 | 361 | 5,842 | 24 / 224 | 38 / 305 | 322 / 672 |
-| 380 | 4.2 / 34 | 21 | 10,146 | 11 / 37 | 16 / 47 | 0 / 0 | 510 | 984,293 | 73 / 213 | 111 / 305 | 399 / 905 | 358 | 3,679 | 27 / 315 | 42 / 905 | 322 / 1,036 |
-| 390 | 4.2 / 36 | 21 | 9,905 | 10 / 42 | 15 / 47 | 0 / 0 | 515 | 894,500 | 72 / 257 | 109 / 410 | 403 / 836 | 356 | 2,660 | 26 / 234 | 38 / 383 | 326 / 754 |
-| 400 | 3.8 / 27 | 21 | 9,674 | 11 / 34 | 15 / 39 | 0 / 0 | 538 | 753,281 | 69 / 365 | 107 / 721 | 399 / 1,057 | 358 | 11,994 | 23 / 340 | 38 / 569 | 319 / 762 |
-| 410 | 3.8 / 28 | 22 | 9,651 | 10 / 33 | 14 / 43 | 0 / 0 | 533 | 736,257 | 62 / 188 | 90 / 281 | 352 / 586 | 355 | 21,350 | 31 / 157 | 43 / 215 | 289 / 508 |
-| 420 | 3.9 / 23 | 21 | 9,832 | 9 / 37 | 13 / 49 | 0 / 0 | 529 | 782,510 | 80 / 246 | 110 / 512 | 369 / 930 | 357 | 28,922 | 24 / 146 | 34 / 232 | 297 / 516 |
-| 430 | 4.1 / 30 | 21 | 9,702 | 12 / 60 | 19 / 84 | 0 / 0 | 531 | 811,640 | 80 / 225 | 110 / 293 | 365 / 639 | 356 | 5,790 | 20 / 122 | 30 / 176 | 297 / 553 |
-| 440 | 4.0 / 27 | 21 | 9,504 | 11 / 52 | 16 / 82 | 0 / 0 | 548 | 625,926 | 78 / 213 | 110 / 315 | 330 / 610 | 359 | 1,706 | 20 / 132 | 29 / 189 | 276 / 545 |
-| 450 | 3.5 / 27 | 21 | 9,363 | 9 / 57 | 13 / 87 | 0 / 0 | 548 | 444,829 | 73 / 395 | 100 / 1,704 | 317 / 836 | 358 | 3,097 | 21 / 143 | 31 / 203 | 261 / 618 |
-| 460 | 3.6 / 30 | 21 | 9,556 | 8 / 67 | 13 / 102 | 0 / 0 | 555 | 735,608 | 88 / 250 | 115 / 668 | 330 / 524 | 351 | 8,511 | 21 / 272 | 31 / 416 | 281 / 643 |
-| 470 | 4.1 / 39 | 21 | 10,119 | 8 / 76 | 16 / 133 | 0 / 0 | 534 | 730,269 | 100 / 401 | 125 / 872 | 381 / 1,114 | 359 | 28,169 | 33 / 227 | 47 / 420 | 315 / 651 |
-| 480 | 4.2 / 41 | 21 | 10,354 | 11 / 90 | 19 / 146 | 0 / 0 | 522 | 803,437 | 106 / 332 | 136 / 481 | 356 / 1,073 | 354 | 20,819 | 26 / 208 | 37 / 520 | 303 / 741 |
-| 490 | 4.5 / 51 | 21 | 10,106 | 9 / 164 | 16 / 324 | 0 / 0 | 521 | 889,767 | 93 / 279 | 127 / 385 | 375 / 676 | 354 | 26,201 | 22 / 236 | 32 / 350 | 305 / 709 |
-| 500 | 4.0 / 43 | 21 | 10,150 | 8 / 106 | 13 / 182 | 0 / 0 | 527 | 763,397 | 75 / 214 | 108 / 289 | 352 / 627 | 353 | 31,325 | 22 / 150 | 31 / 207 | 297 / 549 |
-| 510 | 3.8 / 45 | 21 | 10,252 | 7 / 112 | 11 / 176 | 0 / 0 | 515 | 913,406 | 79 / 293 | 118 / 1,835 | 354 / 913 | 358 | 11,807 | 22 / 111 | 30 / 151 | 291 / 618 |
-| 520 | 4.1 / 39 | 22 | 10,201 | 6 / 76 | 11 / 135 | 0 / 0 | 501 | 980,646 | 77 / 283 | 112 / 1,237 | 395 / 1,073 | 350 | 11,120 | 39 / 226 | 52 / 254 | 324 / 627 |
-| 530 | 4.9 / 38 | 21 | 10,019 | 8 / 63 | 14 / 103 | 0 / 0 | 475 | 1,164,719 | 102 / 496 | 157 / 1,851 | 483 / 1,491 | 348 | 14,637 | 45 / 305 | 71 / 618 | 418 / 1,139 |
-| 540 | 5.6 / 46 | 21 | 9,769 | 10 / 60 | 17 / 105 | 0 / 0 | 469 | 1,251,097 | 122 / 1,004 | 163 / 1,122 | 469 / 1,556 | 357 | 89,095 | 33 / 389 | 55 / 774 | 426 / 1,450 |
-| 550 | 4.8 / 40 | 21 | 9,848 | 11 / 52 | 19 / 79 | 0 / 0 | 476 | 1,265,291 | 110 / 436 | 150 / 1,229 | 440 / 1,081 | 355 | 27,830 | 33 / 209 | 48 / 322 | 389 / 1,016 |
-| 560 | 3.8 / 42 | 21 | 9,708 | 11 / 69 | 16 / 79 | 0 / 0 | 375 | 1,428,625 | 120 / 2,015 | 160 / 1,876 | 1,044 / 2,064 | 355 | 16,454 | 30 / 179 | 41 / 244 | 1,065 / 1,991 |
-| 570 | 3.7 / 33 | 21 | 9,824 | 12 / 57 | 16 / 74 | 0 / 0 | 469 | 1,891,784 | 125 / 1,335 | 186 / 1,917 | 471 / 1,999 | 357 | 10,880 | 27 / 177 | 36 / 216 | 442 / 1,589 |
-| 580 | 4.3 / 34 | 21 | 10,130 | 13 / 69 | 19 / 86 | 0 / 0 | 487 | 1,251,877 | 112 / 375 | 157 / 1,401 | 438 / 1,180 | 353 | 7,439 | 22 / 169 | 29 / 256 | 369 / 1,245 |
-| 590 | 4.5 / 34 | 21 | 10,243 | 13 / 61 | 18 / 72 | 0 / 0 | 469 | 1,233,138 | 111 / 770 | 161 / 1,671 | 487 / 1,565 | 355 | 21,123 | 22 / 340 | 32 / 639 | 438 / 1,237 |
-| 600 | 4.7 / 40 | 21 | 10,332 | 12 / 71 | 17 / 84 | 0 / 0 | 472 | 1,306,198 | 117 / 700 | 183 / 1,368 | 487 / 1,597 | 348 | 80,106 | 23 / 272 | 33 / 352 | 442 / 1,155 |
-| 610 | 4.4 / 46 | 21 | 10,114 | 10 / 45 | 14 / 56 | 0 / 0 | 460 | 1,308,769 | 115 / 428 | 160 / 864 | 520 / 1,393 | 345 | 103,175 | 31 / 377 | 44 / 1,004 | 475 / 1,311 |
-| 620 | 4.0 / 41 | 21 | 9,886 | 8 / 38 | 12 / 50 | 0 / 0 | 471 | 1,350,008 | 107 / 393 | 155 / 680 | 459 / 1,212 | 356 | 37,942 | 34 / 201 | 47 / 291 | 426 / 1,090 |
-| 630 | 4.0 / 33 | 21 | 9,975 | 7 / 30 | 11 / 48 | 0 / 0 | 498 | 1,047,243 | 90 / 438 | 124 / 496 | 426 / 1,040 | 348 | 78,711 | 34 / 197 | 44 / 248 | 369 / 1,016 |
-| 640 | 4.8 / 41 | 21 | 9,604 | 7 / 43 | 13 / 69 | 0 / 0 | 471 | 1,262,591 | 96 / 328 | 134 / 1,073 | 498 / 1,368 | 342 | 104,239 | 26 / 362 | 39 / 477 | 473 / 1,286 |
-| 650 | 4.3 / 39 | 22 | 9,934 | 8 / 43 | 13 / 54 | 0 / 0 | 454 | 1,362,333 | 112 / 373 | 158 / 647 | 520 / 1,171 | 341 | 67,628 | 27 / 268 | 40 / 408 | 432 / 1,171 |
-| 660 | 4.3 / 43 | 22 | 10,145 | 6 / 24 | 10 / 42 | 0 / 0 | 418 | 1,250,342 | 95 / 1,556 | 115 / 1,393 | 569 / 2,023 | 342 | 154,474 | 30 / 418 | 44 / 692 | 541 / 1,966 |
-| 670 | 4.8 / 48 | 21 | 9,910 | 6 / 48 | 12 / 89 | 0 / 0 | 458 | 1,857,646 | 100 / 852 | 137 / 631 | 532 / 1,491 | 345 | 117,251 | 28 / 375 | 44 / 852 | 518 / 1,524 |
-| 680 | 5.0 / 41 | 21 | 9,935 | 7 / 37 | 13 / 61 | 0 / 0 | 419 | 1,286,954 | 90 / 1,720 | 121 / 1,892 | 594 / 2,015 | 335 | 128,897 | 29 / 342 | 42 / 532 | 578 / 1,991 |
-| 690 | 5.5 / 40 | 21 | 10,239 | 7 / 49 | 13 / 77 | 0 / 0 | 458 | 1,856,146 | 139 / 1,294 | 186 / 1,163 | 532 / 1,540 | 350 | 94,242 | 29 / 230 | 44 / 291 | 449 / 1,491 |
-| 700 | 5.7 / 46 | 21 | 10,631 | 7 / 84 | 15 / 130 | 0 / 0 | 483 | 1,234,096 | 99 / 338 | 134 / 369 | 463 / 1,012 | 341 | 103,337 | 27 / 301 | 41 / 365 | 422 / 1,020 |
-| 710 | 5.3 / 44 | 21 | 10,213 | 6 / 72 | 14 / 122 | 0 / 0 | 470 | 1,214,801 | 93 / 301 | 130 / 651 | 467 / 1,130 | 344 | 123,046 | 27 / 249 | 41 / 340 | 375 / 995 |
-| 720 | 4.9 / 46 | 21 | 10,138 | 6 / 87 | 12 / 133 | 0 / 0 | 492 | 1,159,402 | 94 / 291 | 132 / 414 | 440 / 852 | 348 | 112,321 | 25 / 238 | 38 / 508 | 367 / 791 |
-| 730 | 4.2 / 38 | 21 | 9,676 | 7 / 67 | 12 / 96 | 0 / 0 | 500 | 1,043,160 | 80 / 245 | 110 / 328 | 412 / 979 | 352 | 66,523 | 25 / 183 | 37 / 251 | 330 / 729 |
-| 740 | 4.3 / 41 | 21 | 9,720 | 9 / 77 | 14 / 130 | 0 / 0 | 480 | 1,122,070 | 71 / 1,130 | 93 / 1,548 | 512 / 1,925 | 347 | 64,954 | 36 / 250 | 50 / 410 | 428 / 1,769 |
-| 750 | 4.1 / 46 | 21 | 9,600 | 7 / 67 | 12 / 102 | 0 / 0 | 462 | 828,954 | 69 / 1,999 | 99 / 1,606 | 434 / 1,958 | 352 | 67,139 | 27 / 204 | 38 / 258 | 389 / 1,884 |
-| 760 | 4.0 / 44 | 21 | 9,796 | 6 / 29 | 10 / 49 | 0 / 0 | 462 | 1,855,145 | 90 / 1,909 | 135 / 2,007 | 496 / 1,851 | 350 | 55,297 | 24 / 225 | 35 / 332 | 475 / 1,819 |
-| 770 | 3.3 / 38 | 21 | 10,076 | 5 / 37 | 9 / 64 | 0 / 0 | 506 | 1,026,549 | 73 / 281 | 106 / 360 | 385 / 811 | 355 | 16,683 | 20 / 131 | 29 / 178 | 348 / 631 |
-| 780 | 3.5 / 38 | 21 | 10,120 | 5 / 40 | 8 / 62 | 0 / 0 | 428 | 1,444,552 | 74 / 1,868 | 103 / 1,040 | 440 / 1,991 | 360 | 4,666 | 18 / 156 | 26 / 208 | 399 / 1,925 |
-| 790 | 3.4 / 32 | 21 | 10,634 | 5 / 26 | 9 / 46 | 0 / 0 | 503 | 1,225,767 | 71 / 1,040 | 101 / 893 | 377 / 1,065 | 349 | 15,306 | 20 / 389 | 28 / 659 | 322 / 872 |
-| 800 | 3.6 / 31 | 21 | 10,332 | 7 / 41 | 11 / 65 | 0 / 0 | 504 | 997,179 | 68 / 209 | 97 / 268 | 371 / 594 | 357 | 44,404 | 28 / 206 | 39 / 281 | 301 / 553 |
-| 810 | 4.1 / 28 | 21 | 10,266 | 8 / 36 | 13 / 56 | 0 / 0 | 492 | 1,096,419 | 69 / 227 | 100 / 283 | 369 / 590 | 351 | 45,530 | 57 / 358 | 70 / 483 | 322 / 799 |
-| 820 | 5.2 / 39 | 21 | 9,511 | 10 / 153 | 19 / 324 | 1,229 / 1,892 | 322 | 1,188,749 | 86 / 2,015 | 120 / 2,130 | 416 / 1,909 | 306 | 182,654 | 88 / 557 | 104 / 946 | 444 / 1,892 |
-| 830 | 6.3 / 52 | 19 | 8,500 | 64 / 1,778 | 183 / 1,982 | 1,130 / 1,892 | 237 | 2,292,714 | 446 / 2,441 | 852 / 2,589 | 358 / 2,015 | 316 | 266,053 | 119 / 1,597 | 178 / 2,007 | 340 / 1,892 |
-| 840 | 5.5 / 42 | 97 | 649,419 | 1,245 / 2,720 | 1,024 / 2,556 | 692 / 2,023 | 244 | 2,007,053 | 647 / 2,359 | 958 / 2,605 | 358 / 2,064 | 216 | 214,723 | 63 / 2,040 | 73 / 1,843 | 680 / 1,999 |
-| 850 | 5.2 / 38 | 125 | 2,251,634 | 1,827 / 2,867 | 2,015 / 2,785 | 791 / 2,359 | 202 | 1,501,627 | 518 / 2,621 | 909 / 2,458 | 371 / 2,130 | 199 | 43,801 | 24 / 243 | 34 / 291 | 1,044 / 1,991 |
-| 860 | 6.1 / 40 | 142 | 2,948,287 | 1,843 / 2,834 | 1,958 / 2,933 | 655 / 2,458 | 295 | 1,142,531 | 81 / 2,228 | 133 / 2,343 | 250 / 1,745 | 196 | 18,780 | 14 / 197 | 25 / 225 | 729 / 1,958 |
-| 870 | 6.4 / 45 | 234 | 2,235,566 | 1,352 / 2,687 | 1,409 / 2,458 | 420 / 2,007 | 282 | 562,828 | 55 / 2,015 | 74 / 1,966 | 1,098 / 1,982 | 196 | 3,829 | 17 / 557 | 29 / 1,516 | 356 / 1,958 |
-| 880 | 6.1 / 46 | 193 | 2,495,937 | 1,065 / 2,671 | 1,114 / 2,589 | 791 / 2,007 | 325 | 549,388 | 56 / 1,253 | 71 / 1,876 | 1,548 / 2,015 | 135 | 165,474 | 26 / 1,999 | 42 / 2,032 | 309 / 1,950 |
-| 890 | 5.6 / 56 | 156 | 2,326,645 | 1,729 / 2,671 | 1,802 / 2,720 | 692 / 2,671 | 338 | 152,251 | 31 / 169 | 49 / 223 | 1,409 / 2,015 | 147 | 390,898 | 71 / 2,163 | 78 / 2,015 | 397 / 1,966 |
+| 0 | 4.6 / 37 | 418 | 291,177 | 34 / 174 | 52 / 344 | 231 / 606 | 321 | 278,689 | 21 / 264 | 31 / 1,851 | 232 / 635 | 201 | 19,349 | 13 / 127 | 19 / 241 | 188 / 532 |
+| 10 | 4.2 / 43 | 392 | 403,131 | 113 / 602 | 132 / 791 | 332 / 1,028 | 327 | 207,993 | 19 / 204 | 29 / 1,532 | 236 / 618 | 200 | 19,131 | 12 / 112 | 17 / 169 | 188 / 618 |
+| 20 | 4.1 / 35 | 412 | 351,395 | 209 / 672 | 233 / 676 | 369 / 864 | 325 | 193,962 | 20 / 195 | 30 / 1,614 | 241 / 729 | 200 | 14,465 | 13 / 127 | 19 / 220 | 199 / 590 |
+| 30 | 4.0 / 37 | 416 | 380,784 | 81 / 590 | 103 / 602 | 264 / 827 | 334 | 179,815 | 21 / 168 | 31 / 1,843 | 223 / 459 | 197 | 32,437 | 11 / 131 | 17 / 1,237 | 183 / 508 |
+| 40 | 4.3 / 37 | 400 | 412,552 | 50 / 414 | 66 / 672 | 276 / 1,073 | 332 | 166,044 | 22 / 274 | 32 / 1,704 | 230 / 926 | 198 | 36,960 | 11 / 140 | 17 / 1,507 | 191 / 541 |
+| 50 | 4.3 / 40 | 409 | 361,822 | 60 / 182 | 78 / 247 | 238 / 557 | 331 | 191,270 | 22 / 140 | 32 / 1,073 | 212 / 498 | 198 | 23,229 | 10 / 143 | 15 / 897 | 172 / 1,065 |
+| 60 | 4.8 / 44 | 358 | 759,130 | 63 / 1,548 | 91 / 1,597 | 342 / 2,261 | 335 | 140,606 | 21 / 198 | 32 / 537 | 232 / 676 | 197 | 30,799 | 11 / 156 | 17 / 338 | 186 / 872 |
+| 70 | 4.8 / 59 | 355 | 531,181 | 47 / 1,901 | 60 / 1,384 | 408 / 1,712 | 330 | 178,063 | 24 / 205 | 35 / 520 | 266 / 938 | 198 | 23,087 | 12 / 133 | 17 / 190 | 207 / 631 |
+| 80 | 4.4 / 41 | 387 | 732,858 | 55 / 1,106 | 71 / 1,020 | 541 / 1,974 | 330 | 178,547 | 24 / 226 | 33 / 602 | 260 / 778 | 198 | 31,935 | 12 / 158 | 18 / 346 | 207 / 664 |
+| 90 | 4.8 / 42 | 396 | 569,363 | 45 / 236 | 60 / 385 | 299 / 1,090 | 329 | 198,645 | 29 / 165 | 39 / 750 | 244 / 631 | 196 | 42,383 | 10 / 147 | 16 / 758 | 203 / 705 |
+| 100 | 4.1 / 27 | 405 | 389,460 | 38 / 177 | 51 / 258 | 230 / 651 | 333 | 165,896 | 23 / 143 | 33 / 426 | 221 / 721 | 199 | 31,435 | 10 / 114 | 15 / 434 | 185 / 449 |
+| 110 | 3.9 / 28 | 404 | 381,824 | 56 / 179 | 78 / 243 | 246 / 569 | 328 | 154,137 | 22 / 170 | 34 / 328 | 228 / 877 | 200 | 0 | 11 / 42 | 16 / 54 | 184 / 315 |
+| 120 | 4.0 / 32 | 403 | 412,565 | 51 / 165 | 72 / 243 | 252 / 489 | 334 | 168,156 | 23 / 190 | 34 / 471 | 247 / 729 | 201 | 3,796 | 11 / 160 | 16 / 253 | 206 / 508 |
+| 130 | 3.8 / 29 | 400 | 408,245 | 40 / 178 | 58 / 279 | 283 / 754 | 333 | 172,027 | 24 / 295 | 35 / 659 | 309 / 967 | 199 | 19,427 | 10 / 141 | 15 / 199 | 268 / 618 |
+| 140 | 3.9 / 31 | 399 | 463,980 | 49 / 189 | 68 / 328 | 268 / 635 | 330 | 172,195 | 19 / 164 | 29 / 238 | 264 / 647 | 198 | 28,211 | 12 / 157 | 18 / 209 | 243 / 522 |
+| 150 | 3.8 / 32 | 397 | 452,822 | 44 / 222 | 59 / 330 | 279 / 721 | 331 | 186,008 | 22 / 205 | 33 / 420 | 257 / 729 | 200 | 21,501 | 12 / 160 | 18 / 240 | 214 / 598 |
+| 160 | 3.8 / 34 | 394 | 442,807 | 44 / 219 | 62 / 330 | 274 / 926 | 327 | 218,942 | 23 / 270 | 36 / 289 | 258 / 881 | 199 | 27,655 | 12 / 146 | 18 / 287 | 227 / 791 |
+| 170 | 3.7 / 29 | 405 | 424,826 | 42 / 190 | 58 / 309 | 254 / 647 | 330 | 174,568 | 22 / 183 | 32 / 246 | 243 / 1,090 | 199 | 18,500 | 11 / 132 | 17 / 203 | 201 / 520 |
+| 180 | 3.5 / 29 | 403 | 327,953 | 45 / 537 | 64 / 545 | 228 / 811 | 336 | 149,440 | 19 / 150 | 27 / 203 | 220 / 737 | 196 | 39,121 | 13 / 161 | 19 / 705 | 190 / 1,171 |
+| 190 | 3.5 / 28 | 413 | 411,322 | 40 / 175 | 53 / 257 | 224 / 553 | 338 | 138,735 | 17 / 169 | 25 / 184 | 220 / 664 | 201 | 20,242 | 13 / 137 | 18 / 246 | 183 / 614 |
+| 200 | 3.3 / 24 | 406 | 392,177 | 36 / 181 | 47 / 255 | 222 / 631 | 338 | 108,870 | 16 / 132 | 24 / 185 | 214 / 557 | 200 | 0 | 11 / 95 | 17 / 193 | 179 / 369 |
+| 210 | 3.1 / 28 | 229 | 175,314 | 37 / 168 | 49 / 239 | 210 / 639 | 422 | 415,313 | 28 / 434 | 37 / 676 | 279 / 991 | 270 | 53,465 | 13 / 203 | 19 / 418 | 200 / 717 |
+| 220 | 2.7 / 27 | 22 | 3,077 | 3 / 51 | 8 / 61 | 212 / 309 | 560 | 598,574 | 35 / 238 | 43 / 365 | 287 / 676 | 348 | 49,472 | 18 / 211 | 24 / 395 | 219 / 672 |
+| 230 | 2.6 / 25 | 22 | 3,457 | 3 / 47 | 7 / 65 | 0 / 0 | 561 | 536,575 | 31 / 207 | 39 / 281 | 324 / 774 | 348 | 100,945 | 16 / 212 | 23 / 266 | 240 / 700 |
+| 240 | 2.9 / 30 | 22 | 3,414 | 3 / 41 | 7 / 55 | 0 / 0 | 556 | 571,246 | 32 / 164 | 39 / 247 | 309 / 606 | 344 | 118,374 | 18 / 189 | 24 / 225 | 240 / 627 |
+| 250 | 3.1 / 29 | 22 | 3,403 | 3 / 42 | 8 / 57 | 0 / 0 | 550 | 573,858 | 38 / 354 | 51 / 502 | 381 / 795 | 325 | 202,282 | 17 / 479 | 24 / 1,196 | 268 / 1,024 |
+| 260 | 3.0 / 29 | 22 | 3,342 | 5 / 31 | 8 / 45 | 0 / 0 | 544 | 655,824 | 39 / 352 | 49 / 532 | 362 / 979 | 344 | 155,642 | 17 / 187 | 23 / 293 | 274 / 672 |
+| 270 | 3.2 / 30 | 22 | 3,418 | 4 / 42 | 9 / 51 | 0 / 0 | 547 | 682,182 | 40 / 204 | 53 / 228 | 326 / 754 | 345 | 140,174 | 17 / 270 | 24 / 270 | 260 / 659 |
+| 280 | 3.0 / 31 | 22 | 3,384 | 3 / 41 | 8 / 63 | 0 / 0 | 546 | 673,975 | 40 / 196 | 53 / 233 | 311 / 672 | 336 | 145,997 | 15 / 264 | 21 / 770 | 251 / 737 |
+| 290 | 2.9 / 28 | 22 | 3,482 | 4 / 42 | 8 / 55 | 0 / 0 | 553 | 597,453 | 42 / 155 | 57 / 200 | 299 / 557 | 342 | 130,901 | 14 / 197 | 20 / 324 | 243 / 692 |
+| 300 | 2.5 / 27 | 22 | 3,360 | 3 / 26 | 6 / 35 | 0 / 0 | 552 | 595,897 | 41 / 157 | 54 / 197 | 309 / 569 | 346 | 116,895 | 15 / 215 | 21 / 287 | 248 / 680 |
+| 310 | 2.8 / 34 | 22 | 3,375 | 4 / 42 | 8 / 56 | 0 / 0 | 548 | 600,940 | 41 / 178 | 51 / 195 | 287 / 606 | 342 | 97,229 | 25 / 183 | 33 / 287 | 226 / 553 |
+| 320 | 2.9 / 30 | 22 | 3,332 | 6 / 39 | 10 / 48 | 0 / 0 | 552 | 622,414 | 48 / 156 | 67 / 210 | 297 / 518 | 352 | 80,027 | 15 / 157 | 22 / 222 | 239 / 504 |
+| 330 | 3.3 / 32 | 22 | 3,420 | 6 / 38 | 10 / 43 | 0 / 0 | 545 | 660,029 | 46 / 181 | 63 / 225 | 348 / 639 | 327 | 124,855 | 15 / 373 | 23 / 582 | 307 / 954 |
+| 340 | 3.5 / 32 | 22 | 3,390 | 5 / 45 | 9 / 55 | 0 / 0 | 541 | 690,799 | 42 / 209 | 58 / 213 | 307 / 815 | 344 | 237,456 | 19 / 242 | 27 / 287 | 250 / 836 |
+| 350 | 3.1 / 40 | 22 | 3,545 | 4 / 33 | 8 / 36 | 0 / 0 | 523 | 781,677 | 43 / 311 | 52 / 285 | 346 / 848 | 338 | 164,359 | 19 / 221 | 26 / 240 | 305 / 680 |
+| 360 | 2.9 / 36 | 22 | 3,478 | 4 / 15 | 7 / 25 | 0 / 0 | 527 | 814,385 | 55 / 332 | 65 / 362 | 358 / 938 | 345 | 123,288 | 18 / 195 | 24 / 205 | 307 / 799 |
+| 370 | 3.0 / 42 | 22 | 3,385 | 7 / 23 | 11 / 31 | 0 / 0 | 500 | 875,798 | 197 / 1,229 | 198 / 1,081 | 416 / 1,163 | 346 | 49,204 | 18 / 210 | 25 / 354 | 350 / 954 |
+| 380 | 3.2 / 37 | 22 | 3,408 | 8 / 31 | 12 / 39 | 0 / 0 | 534 | 863,816 | 197 / 1,417 | 212 / 1,278 | 377 / 1,262 | 347 | 116,383 | 16 / 289 | 22 / 346 | 285 / 737 |
+| 390 | 3.0 / 34 | 22 | 3,457 | 7 / 23 | 10 / 30 | 0 / 0 | 536 | 838,278 | 72 / 334 | 83 / 348 | 354 / 754 | 344 | 72,351 | 14 / 268 | 21 / 449 | 293 / 741 |
+| 400 | 2.8 / 32 | 22 | 3,394 | 9 / 34 | 12 / 37 | 0 / 0 | 522 | 851,824 | 52 / 274 | 65 / 428 | 340 / 791 | 351 | 109,947 | 15 / 165 | 21 / 194 | 264 / 610 |
+| 410 | 2.8 / 32 | 22 | 3,319 | 10 / 52 | 13 / 54 | 0 / 0 | 518 | 863,816 | 44 / 877 | 54 / 582 | 346 / 987 | 351 | 62,448 | 16 / 222 | 23 / 313 | 315 / 1,032 |
+| 420 | 2.7 / 31 | 22 | 3,541 | 12 / 36 | 15 / 42 | 0 / 0 | 543 | 743,711 | 55 / 279 | 68 / 330 | 317 / 692 | 349 | 74,872 | 18 / 130 | 25 / 176 | 255 / 479 |
+| 430 | 2.4 / 29 | 22 | 3,371 | 10 / 36 | 12 / 39 | 0 / 0 | 538 | 713,306 | 35 / 287 | 45 / 332 | 324 / 836 | 348 | 76,208 | 17 / 301 | 23 / 473 | 279 / 717 |
+| 440 | 2.5 / 29 | 22 | 3,427 | 8 / 29 | 11 / 31 | 0 / 0 | 547 | 668,534 | 39 / 444 | 50 / 244 | 291 / 1,065 | 352 | 52,162 | 19 / 111 | 24 / 145 | 238 / 1,057 |
+| 450 | 2.5 / 31 | 22 | 3,351 | 6 / 35 | 9 / 43 | 0 / 0 | 565 | 532,188 | 39 / 167 | 53 / 215 | 287 / 518 | 351 | 35,460 | 20 / 124 | 26 / 161 | 232 / 453 |
+| 460 | 2.4 / 31 | 22 | 3,360 | 7 / 28 | 10 / 33 | 0 / 0 | 546 | 623,429 | 39 / 285 | 47 / 354 | 319 / 889 | 350 | 7,939 | 23 / 180 | 30 / 243 | 255 / 627 |
+| 470 | 2.5 / 28 | 22 | 3,388 | 6 / 30 | 10 / 35 | 0 / 0 | 549 | 657,556 | 40 / 182 | 55 / 238 | 295 / 590 | 365 | 0 | 18 / 117 | 24 / 165 | 244 / 494 |
+| 480 | 2.7 / 31 | 22 | 3,456 | 8 / 29 | 11 / 38 | 0 / 0 | 542 | 664,320 | 39 / 205 | 55 / 261 | 313 / 684 | 356 | 2,562 | 18 / 200 | 25 / 315 | 254 / 651 |
+| 490 | 3.0 / 35 | 22 | 3,381 | 10 / 44 | 14 / 58 | 0 / 0 | 546 | 669,394 | 42 / 200 | 60 / 268 | 326 / 668 | 355 | 12,223 | 19 / 138 | 25 / 185 | 264 / 537 |
+| 500 | 3.2 / 43 | 22 | 3,513 | 13 / 54 | 17 / 139 | 0 / 0 | 539 | 658,060 | 44 / 253 | 65 / 408 | 358 / 770 | 352 | 48,483 | 17 / 180 | 23 / 322 | 281 / 655 |
+| 510 | 3.0 / 40 | 22 | 3,396 | 12 / 48 | 16 / 87 | 0 / 0 | 547 | 672,945 | 44 / 283 | 60 / 387 | 336 / 803 | 352 | 47,140 | 21 / 231 | 27 / 324 | 281 / 774 |
+| 520 | 3.2 / 43 | 22 | 3,324 | 14 / 55 | 19 / 92 | 0 / 0 | 560 | 562,126 | 39 / 173 | 55 / 215 | 317 / 930 | 354 | 48,997 | 18 / 276 | 24 / 494 | 270 / 1,229 |
+| 530 | 3.3 / 36 | 22 | 3,409 | 16 / 58 | 21 / 74 | 0 / 0 | 552 | 612,828 | 41 / 191 | 59 / 224 | 311 / 565 | 353 | 22,209 | 18 / 121 | 24 / 165 | 257 / 504 |
+| 540 | 3.6 / 47 | 22 | 3,459 | 18 / 85 | 23 / 136 | 0 / 0 | 533 | 707,416 | 44 / 203 | 61 / 270 | 342 / 729 | 357 | 10,590 | 19 / 125 | 26 / 177 | 283 / 610 |
+| 550 | 3.7 / 40 | 22 | 3,305 | 15 / 63 | 20 / 95 | 0 / 0 | 544 | 700,091 | 47 / 188 | 66 / 247 | 348 / 610 | 355 | 32,888 | 18 / 201 | 25 / 283 | 293 / 668 |
+| 560 | 3.3 / 49 | 22 | 3,338 | 14 / 60 | 19 / 101 | 0 / 0 | 521 | 767,205 | 45 / 414 | 62 / 606 | 383 / 1,221 | 354 | 11,771 | 19 / 128 | 25 / 181 | 307 / 893 |
+| 570 | 3.2 / 45 | 22 | 3,401 | 12 / 47 | 16 / 55 | 0 / 0 | 510 | 1,000,421 | 51 / 313 | 63 / 387 | 381 / 852 | 360 | 9,624 | 19 / 223 | 26 / 406 | 315 / 913 |
+| 580 | 3.5 / 34 | 22 | 3,453 | 15 / 75 | 19 / 79 | 0 / 0 | 508 | 871,671 | 55 / 373 | 73 / 553 | 381 / 1,032 | 356 | 52 | 23 / 182 | 29 / 261 | 291 / 627 |
+| 590 | 4.1 / 36 | 22 | 3,284 | 19 / 66 | 24 / 77 | 0 / 0 | 507 | 1,083,964 | 58 / 414 | 86 / 1,778 | 397 / 1,073 | 357 | 0 | 23 / 221 | 31 / 309 | 328 / 807 |
+| 600 | 3.8 / 34 | 22 | 3,437 | 16 / 70 | 21 / 77 | 0 / 0 | 525 | 860,085 | 50 / 254 | 73 / 299 | 340 / 692 | 355 | 18,144 | 23 / 190 | 29 / 299 | 281 / 774 |
+| 610 | 3.8 / 36 | 22 | 3,503 | 28 / 93 | 33 / 102 | 0 / 0 | 513 | 920,999 | 51 / 270 | 68 / 322 | 362 / 737 | 357 | 16,330 | 24 / 163 | 31 / 246 | 295 / 606 |
+| 620 | 3.8 / 34 | 22 | 3,360 | 20 / 76 | 26 / 86 | 0 / 0 | 505 | 866,900 | 47 / 868 | 65 / 659 | 334 / 840 | 357 | 6,095 | 20 / 123 | 28 / 182 | 270 / 684 |
+| 630 | 4.1 / 29 | 22 | 3,467 | 12 / 55 | 17 / 69 | 0 / 0 | 523 | 965,503 | 54 / 326 | 75 / 381 | 342 / 770 | 354 | 2,393 | 22 / 163 | 32 / 237 | 276 / 684 |
+| 640 | 3.9 / 31 | 22 | 3,334 | 11 / 57 | 15 / 67 | 0 / 0 | 511 | 953,506 | 51 / 228 | 67 / 295 | 379 / 688 | 352 | 27,193 | 22 / 369 | 32 / 623 | 330 / 872 |
+| 650 | 3.5 / 34 | 22 | 3,318 | 18 / 75 | 23 / 79 | 0 / 0 | 511 | 946,383 | 48 / 293 | 67 / 317 | 369 / 758 | 359 | 14,158 | 30 / 238 | 42 / 317 | 326 / 799 |
+| 660 | 3.6 / 30 | 22 | 3,431 | 24 / 80 | 28 / 99 | 0 / 0 | 520 | 880,761 | 48 / 229 | 66 / 301 | 377 / 733 | 354 | 35,266 | 23 / 254 | 31 / 346 | 340 / 762 |
+| 670 | 3.6 / 38 | 23 | 3,475 | 20 / 79 | 26 / 89 | 0 / 0 | 514 | 931,604 | 50 / 324 | 71 / 504 | 373 / 733 | 355 | 37,889 | 22 / 152 | 30 / 195 | 291 / 573 |
+| 680 | 3.5 / 36 | 22 | 3,380 | 24 / 68 | 29 / 77 | 0 / 0 | 490 | 979,784 | 52 / 297 | 65 / 338 | 379 / 856 | 352 | 14,087 | 22 / 158 | 30 / 218 | 309 / 811 |
+| 690 | 3.5 / 26 | 22 | 3,359 | 24 / 76 | 29 / 78 | 0 / 0 | 517 | 992,400 | 53 / 281 | 79 / 373 | 346 / 848 | 358 | 31,359 | 20 / 184 | 27 / 309 | 295 / 807 |
+| 700 | 3.5 / 29 | 22 | 3,344 | 26 / 82 | 30 / 96 | 0 / 0 | 515 | 950,668 | 52 / 216 | 79 / 274 | 340 / 618 | 351 | 34,650 | 21 / 139 | 29 / 181 | 279 / 518 |
+| 710 | 3.5 / 34 | 22 | 3,455 | 24 / 82 | 29 / 88 | 0 / 0 | 513 | 889,527 | 51 / 228 | 74 / 313 | 336 / 614 | 354 | 56,306 | 23 / 139 | 30 / 174 | 270 / 475 |
+| 720 | 3.5 / 35 | 22 | 3,337 | 28 / 92 | 33 / 110 | 0 / 0 | 512 | 950,287 | 48 / 217 | 70 / 291 | 332 / 557 | 353 | 29,275 | 25 / 170 | 34 / 211 | 268 / 477 |
+| 730 | 3.7 / 37 | 22 | 3,288 | 26 / 99 | 33 / 118 | 0 / 0 | 519 | 896,122 | 51 / 210 | 74 / 287 | 322 / 582 | 355 | 31,972 | 20 / 126 | 27 / 170 | 258 / 514 |
+| 740 | 3.8 / 34 | 22 | 3,298 | 28 / 86 | 36 / 114 | 0 / 0 | 521 | 868,204 | 48 / 248 | 64 / 344 | 338 / 659 | 353 | 18,296 | 19 / 137 | 26 / 198 | 268 / 1,171 |
+| 750 | 3.8 / 35 | 22 | 3,414 | 29 / 99 | 36 / 110 | 0 / 0 | 518 | 872,855 | 51 / 338 | 71 / 324 | 336 / 1,114 | 356 | 8,072 | 23 / 177 | 31 / 239 | 272 / 860 |
+| 760 | 3.8 / 37 | 22 | 3,418 | 28 / 78 | 36 / 107 | 0 / 0 | 512 | 878,333 | 51 / 270 | 73 / 354 | 336 / 713 | 358 | 3,438 | 24 / 113 | 31 / 154 | 270 / 700 |
+| 770 | 3.9 / 36 | 22 | 3,370 | 30 / 96 | 35 / 106 | 0 / 0 | 497 | 1,027,025 | 53 / 272 | 76 / 442 | 352 / 762 | 358 | 6,678 | 18 / 120 | 25 / 171 | 291 / 602 |
+| 780 | 3.8 / 37 | 22 | 3,277 | 27 / 88 | 33 / 109 | 0 / 0 | 490 | 1,128,224 | 57 / 455 | 87 / 532 | 362 / 901 | 356 | 5,733 | 17 / 136 | 24 / 193 | 291 / 754 |
+| 790 | 3.7 / 33 | 22 | 3,378 | 23 / 92 | 29 / 91 | 0 / 0 | 509 | 937,039 | 53 / 283 | 77 / 373 | 340 / 930 | 359 | 826 | 18 / 198 | 25 / 279 | 268 / 639 |
+| 800 | 3.6 / 31 | 22 | 3,352 | 26 / 87 | 31 / 96 | 0 / 0 | 495 | 1,092,139 | 55 / 307 | 78 / 553 | 346 / 856 | 356 | 0 | 22 / 156 | 29 / 197 | 279 / 582 |
+| 810 | 3.4 / 32 | 22 | 3,327 | 28 / 88 | 32 / 92 | 0 / 0 | 504 | 1,037,692 | 54 / 311 | 77 / 438 | 365 / 913 | 357 | 0 | 21 / 181 | 28 / 264 | 299 / 713 |
+| 820 | 4.9 / 57 | 21 | 3,059 | 43 / 367 | 63 / 758 | 272 / 1,966 | 327 | 1,318,541 | 89 / 1,909 | 115 / 2,179 | 391 / 2,023 | 337 | 136,536 | 25 / 549 | 35 / 938 | 569 / 2,007 |
+| 830 | 4.7 / 50 | 19 | 4,823 | 57 / 1,647 | 100 / 1,606 | 1,737 / 2,310 | 346 | 2,132,209 | 169 / 2,146 | 212 / 2,048 | 1,442 / 2,089 | 327 | 267,260 | 29 / 1,638 | 37 / 1,417 | 1,581 / 2,007 |
+| 840 | 4.4 / 74 | 359 | 324,146 | 295 / 1,581 | 281 / 1,565 | 766 / 1,958 | 383 | 1,140,421 | 57 / 1,499 | 78 / 1,958 | 307 / 1,966 | 199 | 12,220 | 14 / 336 | 19 / 340 | 549 / 1,933 |
+| 850 | 3.8 / 63 | 393 | 343,856 | 432 / 2,310 | 449 / 2,245 | 766 / 2,572 | 335 | 149,468 | 27 / 187 | 46 / 1,262 | 268 / 799 | 207 | 11,372 | 21 / 197 | 30 / 207 | 208 / 553 |
+| 860 | 3.7 / 47 | 257 | 793,352 | 391 / 2,671 | 352 / 2,277 | 569 / 2,261 | 336 | 126,145 | 23 / 307 | 39 / 218 | 226 / 1,180 | 202 | 0 | 13 / 63 | 18 / 94 | 179 / 442 |
+| 870 | 3.9 / 48 | 310 | 1,109,358 | 590 / 2,523 | 489 / 2,228 | 889 / 2,408 | 352 | 99,668 | 23 / 334 | 37 / 295 | 281 / 1,368 | 200 | 0 | 14 / 173 | 20 / 313 | 214 / 598 |
+| 880 | 3.8 / 62 | 332 | 1,064,659 | 315 / 2,327 | 259 / 2,081 | 553 / 2,130 | 325 | 81,358 | 25 / 369 | 39 / 340 | 246 / 1,876 | 196 | 0 | 13 / 121 | 18 / 182 | 182 / 1,081 |
+| 890 | 4.0 / 52 | 303 | 1,146,668 | 219 / 2,310 | 174 / 2,007 | 381 / 2,130 | 345 | 114,796 | 22 / 281 | 37 / 270 | 254 / 1,729 | 204 | 6,751 | 12 / 139 | 17 / 229 | 205 / 1,073 |
+| 900 | 4.2 / 52 | 294 | 1,236,792 | 381 / 2,785 | 354 / 2,130 | 520 / 2,228 | 322 | 201,493 | 25 / 528 | 38 / 664 | 303 / 1,565 | 204 | 0 | 11 / 111 | 17 / 195 | 200 / 477 |
+| 910 | 4.0 / 51 | 407 | 1,231,793 | 664 / 2,507 | 635 / 2,474 | 717 / 2,605 | 340 | 196,819 | 23 / 229 | 39 / 950 | 228 / 770 | 201 | 0 | 13 / 56 | 18 / 82 | 172 / 336 |
+| 920 | 3.6 / 45 | 269 | 615,699 | 487 / 2,327 | 387 / 2,163 | 1,401 / 2,540 | 284 | 273,190 | 25 / 2,048 | 36 / 1,851 | 346 / 1,958 | 199 | 9,942 | 12 / 549 | 17 / 385 | 301 / 1,999 |
+| 930 | 3.8 / 55 | 214 | 1,404,577 | 692 / 2,687 | 249 / 2,146 | 375 / 2,056 | 364 | 168,506 | 24 / 330 | 37 / 1,139 | 221 / 1,860 | 200 | 2,059 | 12 / 56 | 17 / 89 | 180 / 1,950 |
+| 940 | 3.8 / 65 | 409 | 1,550,166 | 545 / 2,556 | 440 / 2,425 | 481 / 2,343 | 346 | 82,689 | 24 / 160 | 38 / 179 | 220 / 786 | 203 | 0 | 11 / 46 | 16 / 67 | 177 / 358 |
+| 950 | 4.2 / 57 | 333 | 818,246 | 336 / 2,228 | 287 / 2,097 | 528 / 2,130 | 341 | 83,848 | 20 / 151 | 34 / 195 | 236 / 549 | 202 | 0 | 12 / 64 | 18 / 88 | 187 / 483 |
+| 960 | 4.2 / 60 | 342 | 924,675 | 187 / 2,310 | 194 / 2,245 | 485 / 2,327 | 323 | 195,016 | 32 / 1,688 | 42 / 1,892 | 946 / 1,966 | 197 | 16,313 | 13 / 397 | 20 / 485 | 222 / 1,901 |
+| 970 | 4.7 / 61 | 347 | 935,700 | 229 / 2,310 | 185 / 1,958 | 1,753 / 2,441 | 314 | 279,465 | 40 / 1,253 | 50 / 1,032 | 688 / 1,999 | 196 | 50,064 | 14 / 668 | 23 / 1,483 | 410 / 1,958 |
+| 980 | 4.6 / 48 | 297 | 989,635 | 494 / 2,605 | 367 / 2,179 | 606 / 2,179 | 330 | 213,255 | 33 / 365 | 50 / 387 | 297 / 1,638 | 195 | 41,409 | 14 / 287 | 21 / 1,573 | 262 / 946 |
+| 990 | 4.2 / 69 | 355 | 789,979 | 371 / 2,327 | 358 / 2,327 | 1,073 / 2,474 | 332 | 175,996 | 29 / 1,073 | 40 / 672 | 340 / 1,933 | 196 | 46,131 | 12 / 561 | 19 / 1,196 | 248 / 1,835 |
+| 1000 | 3.8 / 55 | 280 | 1,028,734 | 279 / 2,359 | 179 / 1,974 | 557 / 2,179 | 344 | 77,706 | 24 / 196 | 38 / 199 | 233 / 1,016 | 197 | 43,062 | 10 / 112 | 16 / 266 | 185 / 573 |
+| 1010 | 3.9 / 61 | 263 | 1,378,731 | 408 / 2,507 | 203 / 2,064 | 922 / 2,015 | 342 | 54,251 | 22 / 195 | 35 / 200 | 244 / 1,573 | 197 | 22,245 | 11 / 133 | 16 / 1,163 | 185 / 1,630 |
+| 1020 | 4.5 / 59 | 288 | 1,481,037 | 406 / 2,474 | 209 / 2,179 | 387 / 2,114 | 339 | 90,628 | 23 / 276 | 38 / 340 | 283 / 1,036 | 194 | 44,099 | 14 / 414 | 20 / 1,163 | 243 / 1,303 |
+| 1030 | 4.8 / 82 | 321 | 1,384,508 | 393 / 2,556 | 262 / 2,146 | 639 / 2,179 | 316 | 185,560 | 27 / 1,204 | 41 / 922 | 494 / 1,925 | 199 | 22,543 | 15 / 385 | 23 / 1,376 | 291 / 1,352 |
+| 1040 | 5.0 / 60 | 256 | 1,307,984 | 276 / 2,376 | 127 / 2,089 | 598 / 2,040 | 334 | 273,091 | 30 / 557 | 46 / 713 | 373 / 1,548 | 193 | 69,724 | 12 / 469 | 21 / 1,671 | 274 / 1,368 |
+| 1050 | 4.9 / 63 | 341 | 1,673,395 | 96 / 2,294 | 106 / 2,081 | 238 / 1,901 | 333 | 164,112 | 25 / 479 | 43 / 803 | 272 / 1,352 | 189 | 81,672 | 12 / 227 | 22 / 1,036 | 222 / 1,376 |
+| 1060 | 4.9 / 59 | 340 | 1,018,535 | 145 / 2,146 | 145 / 1,950 | 1,360 / 2,130 | 312 | 271,533 | 28 / 2,007 | 44 / 1,794 | 299 / 2,007 | 192 | 82,966 | 15 / 729 | 23 / 1,622 | 987 / 1,982 |
+| 1070 | 5.0 / 64 | 321 | 913,176 | 179 / 2,228 | 178 / 2,089 | 631 / 2,064 | 322 | 268,358 | 30 / 416 | 48 / 1,401 | 330 / 1,843 | 199 | 31,242 | 15 / 148 | 24 / 1,262 | 256 / 1,294 |
+| 1080 | 4.9 / 58 | 311 | 970,684 | 176 / 2,359 | 204 / 1,982 | 385 / 1,999 | 331 | 219,420 | 26 / 360 | 40 / 1,868 | 285 / 1,352 | 199 | 12,843 | 16 / 165 | 25 / 999 | 228 / 1,171 |
+| 1090 | 4.8 / 58 | 322 | 1,045,520 | 257 / 2,441 | 198 / 1,982 | 395 / 2,040 | 340 | 81,957 | 25 / 197 | 39 / 610 | 270 / 578 | 200 | 14,250 | 14 / 132 | 23 / 207 | 215 / 498 |
+| 1100 | 4.7 / 52 | 355 | 1,062,456 | 230 / 2,130 | 171 / 1,966 | 434 / 2,073 | 335 | 90,565 | 25 / 315 | 40 / 362 | 285 / 1,004 | 191 | 40,605 | 14 / 504 | 23 / 1,032 | 247 / 1,491 |
+| 1110 | 4.5 / 54 | 404 | 865,248 | 101 / 2,023 | 117 / 1,958 | 293 / 1,974 | 315 | 149,361 | 30 / 795 | 44 / 750 | 434 / 1,974 | 199 | 61,017 | 15 / 537 | 25 / 1,196 | 295 / 1,368 |
+| 1120 | 4.5 / 41 | 273 | 649,549 | 168 / 2,408 | 80 / 1,950 | 852 / 2,032 | 353 | 200,830 | 32 / 713 | 50 / 453 | 313 / 1,581 | 198 | 22,018 | 13 / 162 | 23 / 651 | 225 / 786 |
+| 1130 | 4.5 / 42 | 337 | 1,155,436 | 115 / 2,228 | 111 / 2,007 | 1,655 / 2,114 | 339 | 111,921 | 26 / 358 | 43 / 291 | 285 / 1,450 | 199 | 45,290 | 14 / 354 | 23 / 1,712 | 220 / 889 |
