@@ -37,3 +37,21 @@ We still count the wait as a bug. Such a snapshot is [outside the assumptions](.
 Only the first is safe if K may be on a snapshot. The wait and `trust-disks` were also tried once on real processes, with the same result.
 
 **Tests.** `TestAMachineWhoseSlotWasVacantIsNotTakenForALostDisk`, marked as known to fail, and `TestTheWaitForAMachineWhoseSlotWasVacantEndsWithNoLoss`.
+
+## The same fault beside a struck machine
+
+**Found** by the standing check's `strike-running`, with seed 727526.
+
+**How it shows.** V is cut off and struck, and K and S recover the log without it. K and S then lose power, S comes back with an empty disk, and V returns on its own disk, without having restarted.
+Every shard waits for the earlier disks of all three. The scenario's three rounds with a strike all end so. The round in which `trust-disks` is used instead recovers by itself.
+
+**Cause,** from reading the code. V is in the register and has missed the unclean recovery, so `hasLostDisk` counts it beside S. The strike does not excuse it, because
+`earlierDisksGivenUp` holds only for a strike of a running machine's earlier disks, or of a host that is powered off. K is then added as above.
+
+We count this as a bug, and not as the intended wait. Only one disk was lost, and for that case P32, P35 and [the list of waits](../../docs/faults.md#why-a-shard-waits) promise a recovery with no operator.
+
+**Remedies.** The strike that `status` prints names K too, but it gives up only earlier disks, so the writes that only K's present disk holds are kept. That was so in all three rounds on real processes,
+and in the simulator. `trust-disks` keeps them too, which was tried only in the simulator.
+
+**Tests.** `TestAStruckMachineThatReturnsIsNotTakenForALostDisk`, marked as known to fail, and `TestTheWaitForAStruckMachineThatReturnsEndsWithNoLoss`.
+`strike-running` reports the wait as this known issue, gives the strike, and then demands every write.

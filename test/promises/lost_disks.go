@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -79,6 +80,27 @@ func (r *run) awaitedDisks() (names []string, healthy bool) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names), overview.Healthy
+}
+
+// strikeIfTakenForLost reports known issue A82 if `status` asks for the earlier disk of a machine that was only away.
+// It then gives the strike that `status` prints, so that the caller can still demand every write.
+func (r *run) strikeIfTakenForLost(away string) {
+	for begun := r.now(); r.now() < begun+remedy && r.ctx.Err() == nil; r.sleep(second / 2) {
+		out, err := r.admin("status")
+		if err == nil {
+			return
+		}
+		awaited, _ := r.awaitedDisks()
+		if !slices.Contains(awaited, away) || !strings.Contains(out, "tidemark strike "+strings.Join(awaited, " ")) {
+			continue
+		}
+		text := fmt.Sprintf("status asks for the earlier disks of %v, although %s was only away", awaited, away)
+		r.mu.Lock()
+		r.h.Notes = append(r.h.Notes, Violation{Check: "stuck", Promise: "P32", Text: text, Known: "A82"})
+		r.mu.Unlock()
+		r.operate("strike", append(awaited, "--accept-loss")...)
+		return
+	}
 }
 
 // wrongDisks starts a region on empty disks, while its own have writes that no other region has. Nothing may be lost.

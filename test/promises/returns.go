@@ -259,6 +259,7 @@ func (r *run) strikeRunning() {
 			r.fault("start", h[1])
 			r.pester(10*second, reg, writes)
 			r.fault("start", h[2])
+			r.strikeIfTakenForLost(h[0])
 			r.reread(writes, causal, "P35", regions...)
 		})
 		r.settle()
