@@ -123,6 +123,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [T6: Tests that changed with version 4](T6-changed-tests.md)
 - [T7: Tests that changed with local disks, echoes, overload control and one leader](T7-changed-tests.md)
 - [T8: Tests that changed with scripts, several keys, in-sync sets and large repairs](T8-changed-tests.md)
+- [T10: Tests that changed with the new names, the cold heal and the last mends](T10-changed-tests.md)
 - [F33: Alerts fired that were not true](F33-untrue-alerts.md)
 - [F1: A region destroyed keys that another had extended](F1-extended-key-destroyed.md)
 - [F1r: A lagging region holds up writes to expired keys elsewhere](F1r-lag-holds-up-expired-keys.md)

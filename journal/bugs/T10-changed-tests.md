@@ -1,0 +1,33 @@
+# T10: Tests that changed with the new names, the cold heal and the last mends
+
+This is from a reading of the tests that changed since 3bdac738, by a model that wrote none of them. It asked whether each is as strict as before, and
+whether an easing follows a stated rule or hides a failure. It ran no test and no mutant. [T8](T8-changed-tests.md) has earlier changes.
+
+No easing hides a loss or a wrong answer. One oracle accepts a wait that it used to report, and it is in the first row.
+
+The [change of names](../names.md) was compared by a program, which dropped the comments and took all identifiers as alike. In the 102 files of tests and
+harnesses that it touched, no number or operator differs. The only strings that differ are a path, one message, and the names and lines that mutants quote. One test is new.
+
+## Looser, or covering less
+
+| file | verdict |
+| --- | --- |
+| `sim/lost_disks.go` | Looser, by a [stated limit](../lost-disks.md#what-no-rule-can-see). A log that waits for one lost disk and one laggard's used to leave the run stuck, and the simulated operator now strikes the lost disk. The laggard's is not struck, so the shard must still go on without a word for it, and the checks for losses are unchanged. The condition is a little wider than the rule in two ways. A named machine that is down counts as having an empty log, and the third's log may be longer only by entries that were never committed. A needless wait of those two kinds, beside a disk that really was lost, would now pass. |
+
+## As strict, or stricter
+
+| file | verdict |
+| --- | --- |
+| `sim/bare_test.go` | Stricter. Its snapshots are taken a second later, and its backlog is three times as long, so that the script reaches its case again. The assertion is the same, and a new one fails if the case is missed. |
+| `clients/routing_test.go` | Stricter. Two waits now end on the call's own key, which a repeat of an earlier call cannot satisfy. That mends the weakness which T8 noted. The read at home is compared with every request before it, and not only the first ten. |
+| `bench/shop/cart.go`, `readback.go`, `bench/bench.go` | Stricter. The read-back used to leave out every cart that had a write in doubt. Each line of such a cart must now have its last acknowledged version, or that of a write in doubt. |
+| `regional/spans_outgrown_test.go` | It is new. Its second version puts the keys in both the span and a batch, beyond what the cursor reads ahead, under the same assertions. |
+| `server/server_test.go` | As strict. It follows a changed message for a level before `PING`, and has one more case. |
+| `cluster/node_test.go`, `cluster/security_test.go` | Stricter. No shard may be blocked straight after `init`, and three tools must end at a refused login, where one had to. |
+| `documents/lists_test.go` | As strict. It finds the ids of bugs and limits in their new place, and the two lists must still be equal. It checks the quoted messages of every table, where there was one. |
+| `interop/recipes_test.go`, `recipe.py`, `shared_client.py`, `libraries.js` | As strict. They run two of the manual's recipes as blocks of statements. Those must now bring their own imports. No assertion changed. |
+| `mutants/table.go`, `several_keys.go`, `survivors.go` | Stricter. All 706 rows remain, and `leftover-unread` is new. The last survivor, `lone-late-word`, names another test and is no longer left out. The other changed rows follow moved code. |
+| `sim/cold_core_test.go`, `damage_test.go`, `lost_disks_test.go`, `regional/expect_test.go`, `streams_test.go`, `replica/rows_test.go`, `server/transaction_test.go`, `throttle/throttle_test.go`, `host/caches_test.go` | They only gain tests. |
+| `recovery/alone_test.go`, `check_test.go`, `decide_test.go`, `lost_test.go` | As strict. Their tables spell two words of a decision anew, and every row expects the decision that it did. |
+| `replica/gap_test.go`, `sim/recovery_terms_test.go`, `waits_test.go`, `availability/availability.go`, `interop/expiry_test.go` | They follow a new type, or change only a message or a comment. |
+| `large/replace.go`, `rig.go` | They gain an option and a figure, and judge nothing differently. |
