@@ -90,6 +90,6 @@ Two late tests spoke against it.
 
 Both waits came from the check for snapshots, and each is now a script that failed first. In the first, the two lacked what the lone voter had published, and had yet to hear the register.
 So nothing is exposed while the register is closed and another member of the set could have gone alone. The second was [A82](bugs/A82-rejoining-a-lone-voter.md), which is mended only for logs with a set.
-The first history then passed four rounds of four on real processes. The second was repeated only in the simulator, and neither mend has had an independent test.
+The first history then passed four rounds of four on real processes. [The last check](last-check.md#two-machines-at-once) played each once more on processes. Both waited before the mends and neither did afterwards, and no write was lost.
 
 What stays is that a busy fleet excuses too often. An arbiter could record the index from which a member is missing, so that one which has since caught up may still claim. That was not built.

@@ -111,6 +111,7 @@ At 630,000 a second, [in-sync sets](in-sync-sets.md) cost nothing that showed th
 The third holder of ten went on alone. That of the other ten did not, perhaps because it had been left out of their sets: the hosts' stalls had left out 130 to 320 members on a leader in 100 s.
 When the two returned, on their own undeclared disks, those ten shards waited for "the earlier disks" until `trust-disks` was run, about 100 s later. The cause was not traced.
 The read-back came during that wait, and found 145,000 keys that some region did not yet show. It was not repeated, so **that run does not show that nothing was lost.**
+The scene was later [rebuilt with processes](last-check.md#two-machines-at-once), and the same wait lost nothing there.
 
 ## Other mends
 

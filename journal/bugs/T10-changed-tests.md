@@ -13,6 +13,7 @@ harnesses that it touched, no number or operator differs. The only strings that 
 | file | verdict |
 | --- | --- |
 | `sim/lost_disks.go` | Looser, by a [stated limit](../lost-disks.md#what-no-rule-can-see). A log that waits for one lost disk and one laggard's used to leave the run stuck, and the simulated operator now strikes the lost disk. The laggard's is not struck, so the shard must still go on without a word for it, and the checks for losses are unchanged. The condition is a little wider than the rule in two ways. A named machine that is down counts as having an empty log, and the third's log may be longer only by entries that were never committed. A needless wait of those two kinds, beside a disk that really was lost, would now pass. |
+| `promises/cluster.go` | It follows a stated rule. The standing check's clients close connections that have been idle for a minute, as the manual asks of those that send ids. No judgement changed. Its pool therefore no longer sends a write on a connection that has been silent for two minutes, which a node must refuse. |
 
 ## As strict, or stricter
 
@@ -26,8 +27,13 @@ harnesses that it touched, no number or operator differs. The only strings that 
 | `cluster/node_test.go`, `cluster/security_test.go` | Stricter. No shard may be blocked straight after `init`, and three tools must end at a refused login, where one had to. |
 | `documents/lists_test.go` | As strict. It finds the ids of bugs and limits in their new place, and the two lists must still be equal. It checks the quoted messages of every table, where there was one. |
 | `interop/recipes_test.go`, `recipe.py`, `shared_client.py`, `libraries.js` | As strict. They run two of the manual's recipes as blocks of statements. Those must now bring their own imports. No assertion changed. |
-| `mutants/table.go`, `several_keys.go`, `survivors.go` | Stricter. All 706 rows remain, and `leftover-unread` is new. The last survivor, `lone-late-word`, names another test and is no longer left out. The other changed rows follow moved code. |
+| `mutants/table.go`, `several_keys.go`, `survivors.go` | Stricter. All 706 rows remain, and `leftover-unread` and `splice-revives` are new. The last survivor, `lone-late-word`, names another test and is no longer left out. One row had come to survive, and now breaks another call of the same function. The other changed rows follow moved code. |
 | `sim/cold_core_test.go`, `damage_test.go`, `lost_disks_test.go`, `regional/expect_test.go`, `streams_test.go`, `replica/rows_test.go`, `server/transaction_test.go`, `throttle/throttle_test.go`, `host/caches_test.go` | They only gain tests. |
 | `recovery/alone_test.go`, `check_test.go`, `decide_test.go`, `lost_test.go` | As strict. Their tables spell two words of a decision anew, and every row expects the decision that it did. |
 | `replica/gap_test.go`, `sim/recovery_terms_test.go`, `waits_test.go`, `availability/availability.go`, `interop/expiry_test.go` | They follow a new type, or change only a message or a comment. |
+| `sim/purge_absent_test.go` | Stricter. Its first assertion stays, and the script goes on to a second, in which the absent region returns only briefly. |
+| `cell/splice_test.go`, `table/count_test.go`, `cmd/tidemark/version_test.go` | Stricter. A splice must now begin from a live cell, one test is new, and version 5's encodings are pinned. |
+| `porting/lines_test.go` | As strict. It follows a reworded message, and still demands the count of 1. |
+| `fixtures/fixtures_test.go`, `feed_test.go`, `model_test.go`, `main_test.go`, `previous_test.go` | Stricter. Every version's folders are still opened, and must now also give the right `DBSIZE` and `RESERVED`. The model takes in transactions. These tests now run a program that is patched in one line, to have the fixtures' host identity, so they do not try the real one. |
+| `fixtures/archive.go`, `cluster.go`, `logs.go`, `main.go`, `scenarios.go`, `writes.go`, `testdata/mix_test.go` | They make fixtures, and gain scenarios. No earlier fixture has changed. |
 | `large/replace.go`, `rig.go` | They gain an option and a figure, and judge nothing differently. |
