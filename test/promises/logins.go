@@ -55,6 +55,7 @@ func (r *run) settings() {
 		"us SESSION REPLACE $t ; GET k ; SESSION - ; GET k -> OK ; BEHIND ; OK ; BEHIND",
 		"us SESSION REPLACE - ; GET k -> OK ; a")
 	r.fault("heal")
+	r.sleep(timeout) // until ap has been heard again, the read would be refused at once (P170) and not wait this long
 	say("P82", "us SESSION REPLACE $t ; GET k -> OK ; c")
 }
 
