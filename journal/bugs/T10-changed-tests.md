@@ -3,7 +3,7 @@
 This is from a reading of the tests that changed since 3bdac738, by a model that wrote none of them. It asked whether each is as strict as before, and
 whether an easing follows a stated rule or hides a failure. It ran no test and no mutant. [T8](T8-changed-tests.md) has earlier changes.
 
-No easing hides a loss or a wrong answer. One oracle accepts a wait that it used to report, and it is in the first row.
+No easing hides a loss or a wrong answer. Two checks no longer fail on a wait for earlier disks, and they are in the first two rows. The first wait is a stated limit, and the second is an open bug.
 
 The [change of names](../names.md) was compared by a program, which dropped the comments and took all identifiers as alike. In the 102 files of tests and
 harnesses that it touched, no number or operator differs. The only strings that differ are a path, one message, and the names and lines that mutants quote. One test is new.
@@ -13,6 +13,8 @@ harnesses that it touched, no number or operator differs. The only strings that 
 | file | verdict |
 | --- | --- |
 | `sim/lost_disks.go` | Looser, by a [stated limit](../lost-disks.md#what-no-rule-can-see). A log that waits for one lost disk and one laggard's used to leave the run stuck, and the simulated operator now strikes the lost disk. The laggard's is not struck, so the shard must still go on without a word for it, and the checks for losses are unchanged. The condition is a little wider than the rule in two ways. A named machine that is down counts as having an empty log, and the third's log may be longer only by entries that were never committed. A needless wait of those two kinds, beside a disk that really was lost, would now pass. |
+| `promises/lost_disks.go`, `returns.go` | Looser, for an open bug. `strike-running` had failed on a needless wait. It now reports that wait as [A82](A82-rejoining-a-lone-voter.md), gives the strike that `status` prints, and still reads every planted write in every region. **So it no longer shows that this case recovers with no operator,** and its table says `known`. The allowance also covers the round with `trust-disks`, which does not need it today, and the run does not fail once the bug is gone. A marked script in the simulator does. |
+| `promises/logins.go` | It follows a stated rule, and is looser in time. A token that needs a silent region is refused at once (P170), so the scenario sleeps for one timeout after a heal. The read must still give the new value. But it has its own timeout on top, so a heal that takes up to twice as long would pass there. |
 | `promises/cluster.go` | It follows a stated rule. The standing check's clients close connections that have been idle for a minute, as the manual asks of those that send ids. No judgement changed. Its pool therefore no longer sends a write on a connection that has been silent for two minutes, which a node must refuse. |
 
 ## As strict, or stricter
