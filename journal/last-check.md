@@ -81,6 +81,26 @@ Every causal, strong and bare read was right or was refused, and no refused writ
 The load did not ask for `DBSIZE`, and so could not have found [the count that stayed too low](counting-keys.md). It has since compared that with `SCAN` in each region, but that alone does not fail on the faulty code.
 It takes keys that were deleted at version 3 and are written again at version 5. With 600 such keys, f38398f5 counted 0 in the other two regions, and 18725882 counts 600.
 
+## The standing check
+
+All 79 scenarios ran on 18725882, eight clusters at a time, with 5.2 million recorded requests. **None showed a loss or a wrong answer.** But only 68 passed, and one more failed as A1a has it fail.
+
+| scenarios | what failed | what followed |
+| --- | --- | --- |
+| `bad-day`, `long-pause`, `hostile`, `backlog`, `moves`, `hung-disk`, `rebuild`, `converge` | Some requests were refused, or took over their second. The machine had other work too: something waited for a core for 60 to 67% of each run, and for the disk for 31 to 53%. | Each ran once more with the same seed, three or four at a time on 18 cores, where a node has one lane. All eight passed. So the failures are put down to the machine, but that is not proved for two lanes. |
+| `long-pause`, besides | A write with an id was refused on a connection that had been silent for two minutes. | That is version 5's documented rule. The check's clients now close idle connections. |
+| `logins` | A read straight after a heal got `BEHIND` at once. | That is P170. The scenario now waits a second first, and passes. |
+| `strike-running` | A region waited for an operator, although only one disk was lost. | This is a real stall, and a new trigger of [A82](bugs/A82-rejoining-a-lone-voter.md). The strike that `status` prints ends it, and lost no write. |
+
+An earlier start, on f38398f5, was stopped after seven scenarios, because the whole test suite was running beside it. Five of them had failed. Four were refusals or a late reply, and
+`swap-storm` had met another new trigger of A82. So that scenario can fail again.
+
+## Seeds and mutants
+
+At 3bdac738, one of 2,500 fresh seeds failed, with a shard that waited for an operator. The wait is the documented one for a snapshot beside a lagging disk, and the simulated operator was wrong not to act.
+
+All 711 mutants ran at that commit, and four survived: `bare-regained`, `strong-orphan-mark`, `purge-bound-in-doubt` and `lone-late-word`. Their scripts or rows were mended, and each is now caught.
+
 ## False alarms
 
 Each of these was the tester's own mistake.

@@ -114,7 +114,7 @@ type Limits struct {
 	Braids bool
 	// InSyncSets lets a shard's last machine in a region go on when the other two die together, so that the region's other shards keep
 	// their checkouts. It acts only in regions of five machines or more, where a follower that stalls then delays writes.
-	// It is off because a busy fleet excuses members too often, and its last mends have had no independent test. Turn it on once both are settled.
+	// It is off because a busy fleet excuses members too often. Turn it on once that is settled.
 	// Nodes may differ in it. See journal/in-sync-sets.md.
 	InSyncSets bool
 	// ArchiveBytes bounds the archived logs that catch up a member which was long away, for all the node's logs together.
