@@ -174,6 +174,9 @@ The converse has a price. If two members lack a write, one may be a snapshot and
 Seed 40001961 met that, once in 2,500, and was reported as stuck. The simulator's operator now strikes the one snapshot in such a pair, having checked that both logs really end before the third's.
 `TestASnapshotBesideALaggardWaitsAsTwoSnapshotsDo` plays both runs.
 
+That operator is still too sparing for one case, so seed 62000001 ends as stuck at 18725882. One shard names a snapshot and a laggard, and the operator strikes only the snapshot. The laggard stays marked, so a second shard
+then waits for it and for the third machine. With a strike of both names that `status` gave, the seed passes. [The manual](../docs/troubleshooting.md#lost-disks) describes this wait, and the simulator was left as it is.
+
 ## Needless waits
 
 At `bfb7f2fe`, 4 of 4,680 fresh seeds asked for earlier disks although at most one had been replaced. There were two causes.
