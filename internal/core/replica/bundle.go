@@ -24,12 +24,15 @@ type bundler struct {
 	committing int
 }
 
-// era changes whenever either copy of the shard may have gone back.
-type era struct{ withdrawals, gaps, doubtedIn uint64 }
+// era changes whenever either copy of the shard may have gone back, or the agreed one has been loaded anew.
+type era struct {
+	withdrawals, gaps, doubtedIn uint64
+	agreed                       *table.Table
+}
 
 func (l *shardLogs) era() era {
 	gaps, _ := l.regional.Gaps()
-	return era{l.regional.Withdrawals(), gaps, l.agreed.DoubtedIn()}
+	return era{l.regional.Withdrawals(), gaps, l.agreed.DoubtedIn(), l.agreed.Table()}
 }
 
 type bundle struct {
@@ -37,7 +40,9 @@ type bundle struct {
 	group    ties.Group
 	foundIn  era
 	effort   int // to merge it
+	echo     awaitedEcho
 	outcomes []outcome
+	noted    bool // as shown
 	// fetches counts the keys that have yet to come from the disk. If any had to, the bundle is cold, and has only its group.
 	fetches int
 	cold    bool
@@ -53,9 +58,9 @@ func (r *Replica) ties() *ties.Graph {
 	return graph
 }
 
-// needsBundle reports whether a call's key may not be published by itself. A call that expects an echo publishes nothing.
+// needsBundle reports whether a call's key may not be published by itself.
 func (r *Replica) needsBundle(c *Call) bool {
-	return r.agreed.Ties().Has(c.Key) && !c.expectsEcho && r.ties().Binds(c.Key)
+	return r.agreed.Ties().Has(c.Key) && r.ties().Binds(c.Key)
 }
 
 func (r *Replica) publishBundle(c *Call, reply []byte) {
@@ -67,18 +72,20 @@ func (r *Replica) publishBundle(c *Call, reply []byte) {
 		r.awaitTiedKeys(c, b, reply)
 		return
 	}
-	result := outcome{c, reply, b.Vector}
+	result := outcome{call: c, reply: reply, basis: b.Basis, foundIn: b.foundIn, bundle: b}
 	r.whenPublishable(result, b.effort, func() {
-		if len(b.Deltas) == 0 {
-			r.noteShown(b)
+		switch {
+		case len(b.Deltas) == 0:
 			r.conclude(result, hlc.Vector{})
-			return
+		case c.expectsEcho:
+			r.awaitEcho(result, &b.echo)
+		default:
+			r.enter(c, timeline.RegionalLog)
+			if len(b.outcomes) == 0 {
+				r.bundler.ready = append(r.bundler.ready, b)
+			}
+			b.outcomes = append(b.outcomes, result)
 		}
-		r.enter(c, timeline.RegionalLog)
-		if len(b.outcomes) == 0 {
-			r.bundler.ready = append(r.bundler.ready, b)
-		}
-		b.outcomes = append(b.outcomes, result)
 	})
 }
 
@@ -138,7 +145,7 @@ func (r *Replica) compareTiedKeys(b *bundle) {
 	var past hlc.Vector
 	for tied := range b.group.Names {
 		ours, theirs := r.regional.Record(tied), r.agreed.Record(tied)
-		past = past.Join(theirs.Vector())
+		past = past.Join(r.agreedPast(tied, theirs))
 		if parts := r.toPublish(theirs, ours); len(parts) > 0 {
 			b.Deltas = append(b.Deltas, cell.Delta{Key: tied, Parts: parts})
 			b.effort += table.EffortToMerge(parts)
@@ -147,13 +154,15 @@ func (r *Replica) compareTiedKeys(b *bundle) {
 		}
 	}
 	b.Basis = r.basis(past)
+	b.echo.lacking = b.Deltas
 }
 
-// noteShown may end what needsBundle says in the middle of a poll. The rest of its calls then find that they lack nothing.
-func (r *Replica) noteShown(b *bundle) {
-	if b.foundIn == r.era() {
-		b.group.NoteShown()
+// agreedPast returns all that a key's agreed state depends on, but for the ties that the region may not show.
+func (r *Replica) agreedPast(key []byte, theirs *table.Record) hlc.Vector {
+	if !r.agreed.Ties().Has(key) {
+		return theirs.Vector()
 	}
+	return theirs.Vector().Join(r.ties().ShownIn(key))
 }
 
 func (r *Replica) submitBundles() {
@@ -163,12 +172,9 @@ func (r *Replica) submitBundles() {
 		outcomes := b.outcomes
 		b.outcomes = nil // a call that was slower to find it publishable sends it again
 		r.bundler.committing++
-		r.submitPublication(b.Encode(), outcomes, func(applied bool) {
+		r.submitPublication(b.Encode(), outcomes, func() {
 			r.bundler.committing--
 			r.fetches++ // so that the calls which wait are looked at again
-			if applied {
-				r.noteShown(b)
-			}
 		})
 	}
 	clear(r.bundler.ready)

@@ -22,7 +22,8 @@ import (
 // of publishing, and the token then names only writes that two regions have.
 //
 // No rule changes. Any region may publish agreed state at any time, as for a strong read, and a call is still answered
-// only once its own region shows the outcome. An echo that is late or lost costs time: the coordinator then publishes.
+// only once its own region shows the outcome, with all that is tied to it. An echo that is late or lost costs time: the
+// coordinator then publishes.
 // See journal/one-round-trip.md.
 
 const (
@@ -107,20 +108,27 @@ func (r *Replica) expectsEcho(c *Call) bool {
 	return !costlyToCompare(r.agreed.Table().Known(c.Key), r.regional.Table().Known(c.Key))
 }
 
+// awaitedEcho is what the region still lacks of a publication or a bundle. A bundle's calls share it.
+type awaitedEcho struct {
+	lacking []cell.Delta
+	// shown joins the vectors of the keys that have come.
+	shown hlc.Vector
+}
+
 // awaitEcho answers a call as soon as the region shows the cells that it lacked. If that takes too long, it publishes them.
-func (r *Replica) awaitEcho(result outcome, lacking cell.Delta) {
+func (r *Replica) awaitEcho(result outcome, echo *awaitedEcho) {
 	c := result.call
 	c.expectsEcho = false
 	giveUpAt := r.Clock.Elapsed() + echoPatience
 	var arrived bool
 	r.waitlist.Await(&c.Call, func() *command.Error {
-		if !r.Serving() || r.unvetted() || !r.regional.Table().Cached(c.Key) {
+		if !r.Serving() || r.unvetted() || !r.takeEchoed(echo) {
 			return nil
 		}
-		if arrived = r.showsCells(lacking); arrived || r.Clock.Elapsed() >= giveUpAt {
+		if arrived = len(echo.lacking) == 0; arrived || r.Clock.Elapsed() >= giveUpAt {
 			return nil
 		}
-		r.revealSoon(c.Key)
+		r.revealSoon(echo.lacking[0].Key)
 		return errDraining
 	}, func() {
 		if !arrived {
@@ -131,14 +139,25 @@ func (r *Replica) awaitEcho(result outcome, lacking cell.Delta) {
 		}
 		r.Counters["strong writes answered by an echo"]++
 		r.echoes.missedSince = 0
-		r.conclude(result, r.regional.Record(c.Key).Vector())
+		r.conclude(result, echo.shown)
 	})
 }
 
-func (r *Replica) showsCells(cells cell.Delta) bool {
-	ours := r.regional.Record(cells.Key)
-	ours.LookAheadTo(cells.Parts)
-	return !slices.ContainsFunc(cells.Parts, func(part cell.Part) bool { return !ours.Cell(part.Name).Includes(part.Cell) })
+// takeEchoed passes the leading keys that have come. It reports false if it meets one that has left the cache.
+func (r *Replica) takeEchoed(echo *awaitedEcho) (cached bool) {
+	for ; len(echo.lacking) > 0; echo.lacking = echo.lacking[1:] {
+		cells := echo.lacking[0]
+		if !r.regional.Table().Cached(cells.Key) {
+			return false
+		}
+		ours := r.regional.Record(cells.Key)
+		ours.LookAheadTo(cells.Parts)
+		if slices.ContainsFunc(cells.Parts, func(part cell.Part) bool { return !ours.Cell(part.Name).Includes(part.Cell) }) {
+			break
+		}
+		echo.shown = echo.shown.Join(ours.Vector())
+	}
+	return true
 }
 
 // revealSoon hurries the entry that shows a key's hidden writes, once the frontier allows them.

@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -20,11 +21,14 @@ type publication struct {
 	outcomes []outcome
 }
 
-// outcome is a strong call that has its reply, and the agreed vector as of then.
+// outcome is a strong call that has its reply, and whose key has since been compared with the region's copy.
 type outcome struct {
-	call   *Call
-	reply  []byte
-	vector hlc.Vector
+	call    *Call
+	reply   []byte
+	basis   regional.Basis
+	foundIn era
+	// bundle is nil if the key was compared by itself.
+	bundle *bundle
 }
 
 // publish answers a call once the region shows all that the key's agreed state
@@ -62,7 +66,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		if r.unvetted() { // the agreed state may have the repeat of a write that is in the table
 			return errUnvetted
 		}
-		if r.bundler.committing > 0 && r.needsBundle(c) {
+		if r.bundler.committing > 0 && !c.expectsEcho && r.needsBundle(c) {
 			return errNoRegionalQuorum
 		}
 		return r.notServing()
@@ -76,17 +80,18 @@ func (r *Replica) publish(c *Call, reply []byte) {
 			return
 		}
 		ours, theirs := r.regional.Record(c.Key), r.agreed.Record(c.Key)
-		lacking := regional.Publication{Basis: r.basis(theirs.Vector()), Delta: cell.Delta{Key: c.Key, Parts: r.compare(c.Key, theirs, ours)}}
+		lacking := regional.Publication{Basis: r.basis(r.agreedPast(c.Key, theirs))}
+		lacking.Delta = cell.Delta{Key: c.Key, Parts: r.compare(c.Key, theirs, ours)}
 		if r.regional.MayBringOrphans(lacking.Delta) {
 			lacking.Receipts = r.agreed.Receipts(r.State, c.Key)
 		}
-		result, shown := outcome{c, reply, lacking.Vector}, ours.Vector()
+		result, shown := outcome{call: c, reply: reply, basis: lacking.Basis, foundIn: r.era()}, ours.Vector()
 		r.whenPublishable(result, table.EffortToMerge(lacking.Delta.Parts), func() {
 			switch {
 			case len(lacking.Delta.Parts) == 0:
 				r.conclude(result, shown)
 			case c.expectsEcho:
-				r.awaitEcho(result, lacking.Delta)
+				r.awaitEcho(result, &awaitedEcho{lacking: []cell.Delta{lacking.Delta}})
 			default:
 				r.enter(c, timeline.RegionalLog)
 				r.share(lacking, result)
@@ -103,12 +108,12 @@ func (r *Replica) basis(agreedVector hlc.Vector) regional.Basis {
 
 // whenPublishable runs next once the region has all that an outcome depends on. Effort is what it would take to merge.
 func (r *Replica) whenPublishable(result outcome, effort int, next func()) {
-	c, rested := result.call, r.restBefore(effort)
+	c, past, rested := result.call, result.basis.Vector, r.restBefore(effort)
 	r.enter(c, timeline.OtherRegions)
 	r.waitlist.Await(&c.Call, func() *command.Error {
 		// The sweep is no client, and is not worth passing a stopped shard for.
-		included := r.Frontier.Includes(result.vector) || (c.Level == command.Strong && r.Frontier.Await(result.vector))
-		if !included || !r.Received(result.vector) {
+		included := r.Frontier.Includes(past) || (c.Level == command.Strong && r.Frontier.Await(past))
+		if !included || !r.Received(past) {
 			return errDraining
 		}
 		if !rested() {
@@ -162,8 +167,25 @@ func (r *Replica) notServing() *command.Error {
 	return nil
 }
 
+// conclude answers a call, once the region shows within some past whatever the comparison found lacking.
+// It alone chooses a strong reply's vector, which must cover the whole of every transaction that the reply can show.
+//
+// It may end what needsBundle says in the middle of a poll. The rest of that poll's calls then find that they lack nothing.
 func (r *Replica) conclude(result outcome, shown hlc.Vector) {
-	result.call.Done(r.answer(result.call.Request, result.reply, result.vector.Join(shown)))
+	c, past := result.call, result.basis.Vector.Join(shown)
+	if b := result.bundle; b != nil && !b.noted && b.foundIn == r.era() {
+		b.noted = true
+		b.group.NoteShown(past)
+	}
+	if r.agreed.Ties().Has(c.Key) {
+		if r.ties().BindsThrough(c.Key, result.basis.StrongClock) {
+			invariant.Check(57, result.foundIn != r.era(), "a strong reply would show a transaction that its region may show in part")
+			r.publish(c, result.reply) // the notes have been forgotten
+			return
+		}
+		past = past.Join(r.ties().ShownIn(c.Key))
+	}
+	c.Done(r.answer(c.Request, result.reply, past))
 }
 
 // share adds a call to this flush's publication for its key. The latest comparison includes all earlier ones.
@@ -191,7 +213,7 @@ func (r *Replica) submitPublications() {
 }
 
 // submitPublication answers some calls once a publication or a bundle is applied. It first calls ended, unless that is nil.
-func (r *Replica) submitPublication(encoded []byte, outcomes []outcome, ended func(applied bool)) {
+func (r *Replica) submitPublication(encoded []byte, outcomes []outcome, ended func()) {
 	const patience = 10 * regionalHeartbeat
 	deadline := r.Clock.Elapsed() + patience + r.regionalLog.Slowness() + consensus.TimeToCarry(len(encoded))
 	for _, result := range outcomes {
@@ -200,11 +222,11 @@ func (r *Replica) submitPublication(encoded []byte, outcomes []outcome, ended fu
 	r.regionalLog.Submit(encoded, deadline, func(proposed consensus.ProposalResult) { r.published(outcomes, proposed, ended) })
 }
 
-func (r *Replica) published(outcomes []outcome, proposed consensus.ProposalResult, ended func(applied bool)) {
+func (r *Replica) published(outcomes []outcome, proposed consensus.ProposalResult, ended func()) {
 	applied := r.regional.Outcome()
 	succeeded := proposed == consensus.Applied && !applied.Refused
 	if ended != nil {
-		ended(succeeded)
+		ended()
 	}
 	for _, result := range outcomes {
 		if succeeded {

@@ -51,8 +51,8 @@ func (u *untier) tick() {
 		}
 		u.sendUntying()
 	}
-	past := u.regional.Visible()
-	u.word = agreed.Untying{DoubtedIn: u.agreed.DoubtedIn(), Through: u.ties().ShownThrough(), Past: past}
+	through, shownIn := u.ties().ShownThrough()
+	u.word = agreed.Untying{DoubtedIn: u.agreed.DoubtedIn(), Through: through, Past: shownIn.Join(u.regional.Visible())}
 	u.takenAt, u.takenIn = u.Clock.Elapsed(), u.era()
 }
 

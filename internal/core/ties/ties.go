@@ -5,7 +5,8 @@
 //
 //  1. Whoever publishes a key also publishes all that are joined to it by ties which its region may not show yet. They
 //     go as a bundle: one record of the stream, with one vector, which no frontier, span, copy or purge can part.
-//     The bundle depends on the region's copies of the keys that it leaves out for lacking nothing.
+//     The bundle depends on the region's copies of the keys that it leaves out for lacking nothing. Until the ties
+//     end, every later publication of any of the keys depends on the bundle, and so does every strong reply.
 //  2. A region that shows every tie up to a point ends them, by a command that passes the barrier and adds the region's
 //     past to their keys' vectors. A region that is behind then waits for that past before it publishes any of them.
 //  3. Tied keys together stay small enough for one record. A command that could pass that waits for ties to end.
@@ -51,8 +52,9 @@ type key struct {
 	name  []byte
 	ties  []*tie // in order
 	bytes int
-	// shown is no part of the agreed state. This replica's region shows the key's ties up to that time.
-	shown hlc.Timestamp
+	// These are no part of the agreed state. This replica's region shows the key's ties up to shown, within shownIn.
+	shown   hlc.Timestamp
+	shownIn hlc.Vector
 }
 
 // Member is a key, with the size of its cells.

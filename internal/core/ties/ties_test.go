@@ -17,6 +17,8 @@ type plainTie struct {
 	made  hlc.Timestamp
 	keys  []string
 	shown bool
+	// shownIn is the past of the first group that showed it.
+	shownIn hlc.Vector
 }
 
 // joined returns the keys that unshown ties join to one, and those ties.
@@ -68,6 +70,13 @@ func TestAGraphGivesTheGroupsThatASearchOfAllTiesDoes(t *testing.T) {
 				if g.Binds([]byte(key)) != (len(passed) > 0) {
 					t.Fatalf("seed %d: %s has %d unshown ties, and Binds disagrees", seed, key, len(passed))
 				}
+				through := hlc.Timestamp(random.IntN(int(now)))
+				binds := func(each *plainTie) bool {
+					return !each.shown && each.made <= through && slices.Contains(each.keys, key)
+				}
+				if g.BindsThrough([]byte(key), through) != slices.ContainsFunc(model, binds) {
+					t.Fatalf("seed %d: BindsThrough is wrong for %s up to %d", seed, key, through)
+				}
 				if len(passed) == 0 {
 					continue
 				}
@@ -79,9 +88,12 @@ func TestAGraphGivesTheGroupsThatASearchOfAllTiesDoes(t *testing.T) {
 					t.Fatalf("seed %d: the group of %s is %v, not %v", seed, key, got, want)
 				}
 				pending = append(pending, func() {
-					group.NoteShown()
+					past := hlc.Vector{now, hlc.Timestamp(random.IntN(200))}
+					group.NoteShown(past)
 					for _, each := range passed {
-						each.shown = true
+						if !each.shown {
+							each.shown, each.shownIn = true, past
+						}
 					}
 				})
 			case roll < 17 && len(pending) > 0:
@@ -109,10 +121,14 @@ func TestAGraphGivesTheGroupsThatASearchOfAllTiesDoes(t *testing.T) {
 func checkTotals(t *testing.T, g *Graph, model []*plainTie, sizes map[string]int) {
 	links, weights, total := 0, map[string]int{}, 0
 	var shownThrough hlc.Timestamp
+	through, past := g.ShownThrough()
 	for index, each := range model {
 		links += len(each.keys)
 		for _, key := range each.keys {
 			weights[key] = Member{[]byte(key), sizes[key]}.weight()
+			if each.shown && !each.shownIn.Within(g.ShownIn([]byte(key))) || each.made <= through && !each.shownIn.Within(past) {
+				t.Fatalf("a past leaves out the one in which the tie of %d shows", each.made)
+			}
 		}
 		if !slices.ContainsFunc(model[:index+1], func(each *plainTie) bool { return !each.shown }) {
 			shownThrough = each.made
@@ -121,8 +137,8 @@ func checkTotals(t *testing.T, g *Graph, model []*plainTie, sizes map[string]int
 	for _, weight := range weights {
 		total += weight
 	}
-	if g.links != links || g.bytes != total || g.ShownThrough() != shownThrough {
-		t.Fatalf("%d links and %d bytes, shown through %d; want %d, %d and %d", g.links, g.bytes, g.ShownThrough(), links, total, shownThrough)
+	if g.links != links || g.bytes != total || through != shownThrough {
+		t.Fatalf("%d links and %d bytes, shown through %d; want %d, %d and %d", g.links, g.bytes, through, links, total, shownThrough)
 	}
 }
 
