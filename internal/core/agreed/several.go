@@ -61,11 +61,12 @@ func eachOther(encoded []byte, visit func(*otherOffer) bool) bool {
 	return true
 }
 
-// absorbOthers is absorb for each offer. It returns what the region showed of each key.
-func (m *Machine) absorbOthers(encoded []byte) (shown map[string]hlc.Vector, absorbed bool) {
+// absorbOthers is absorb for each offer. It returns what the region showed of each key, and raises offered to the offers' pasts.
+func (m *Machine) absorbOthers(encoded []byte, offered *hlc.Vector) (shown map[string]hlc.Vector, absorbed bool) {
 	shown = map[string]hlc.Vector{}
 	return shown, eachOther(encoded, func(other *otherOffer) bool {
 		shown[string(other.Delta.Key)] = other.Shown
+		offered.Raise(&other.Vector)
 		inHand := m.take(other.Delta.Key)
 		defer inHand.finish()
 		return m.absorb(inHand.record, other.Delta, other.Vector, other.receipts)

@@ -150,7 +150,7 @@ type Config struct {
 	Machine   Machine
 	// Preamble writes what the leader has to say at the head of each entry.
 	Preamble func(*wire.Writer)
-	// Admits, if not nil, says whether the leader may yet propose a command.
+	// Admits, if not nil, says whether the leader may yet propose a command. It may amend the command in place.
 	// One that it may not is held for a while, and then lost.
 	Admits func(command []byte) bool
 	// AgreesOnMap is true of the one log that agrees on the shard map.

@@ -22,6 +22,7 @@ type streams struct {
 	hidden [hlc.Regions]hiddenIndex
 	// extensions is a second such index, for MayHideExtension.
 	extensions [hlc.Regions]hiddenIndex
+	weaker     [hlc.Regions]weakerIndex
 	taps       taps
 
 	promised promises
@@ -185,6 +186,7 @@ func (s *streams) lacking() bool {
 // trim drops the revealed writes up to a time in each stream.
 func (s *streams) trim(through hlc.Vector) {
 	for origin, queue := range s.queues {
+		s.indexBeforeTrim(hlc.Region(origin), min(through[origin], queue.Last()))
 		queue.Trim(min(through[origin], s.positions[origin].Revealed))
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
@@ -135,7 +136,19 @@ func (o *otherOffers) before(operation []byte) []byte {
 
 // publishEach answers a call once each of its keys has been published as if for a call of its own. Those that are tied share a bundle.
 func (r *Replica) publishEach(c *Call, reply []byte) {
-	remaining, seen := 1+len(c.otherKeys), hlc.Vector{}
+	expectsEcho := c.expectsEcho
+	readEach(c, c.keys(), func(part *Call) {
+		part.expectsEcho = expectsEcho && !costlyToCompare(r.agreed.Table().Known(part.Key), r.regional.Table().Known(part.Key))
+		r.publish(part, []byte("+"))
+	}, func(seen hlc.Vector) { c.Done(r.answer(c.Request, reply, seen)) })
+}
+
+func (c *Call) keys() [][]byte { return slices.Concat([][]byte{c.Key}, c.otherKeys) }
+
+// readEach starts a read for each of some of a call's keys, and runs next with the join of their pasts.
+// If any of them fails or is rerouted, so is the call, once they have all ended.
+func readEach(c *Call, keys [][]byte, start func(part *Call), next func(seen hlc.Vector)) {
+	remaining, seen := len(keys), hlc.Vector{}
 	var failure *command.Error
 	var rerouted bool
 	finish := func() {
@@ -146,7 +159,7 @@ func (r *Replica) publishEach(c *Call, reply []byte) {
 		case failure != nil:
 			c.Fail(failure)
 		default:
-			c.Done(r.answer(c.Request, reply, seen))
+			next(seen)
 		}
 	}
 	done := func(response command.Response) {
@@ -160,11 +173,71 @@ func (r *Replica) publishEach(c *Call, reply []byte) {
 		failure, rerouted = reason, true
 		finish()
 	}
-	expectsEcho := c.expectsEcho
-	for _, key := range append([][]byte{c.Key}, c.otherKeys...) {
-		request := &command.Request{Level: c.Level, Timeline: c.Timeline, Command: command.Command{Operation: command.Exists, Key: key}}
-		part := &Call{Call: call.Call{Request: request, Deadline: c.Deadline, Done: done}, Reroute: reroute}
-		part.expectsEcho = expectsEcho && !costlyToCompare(r.agreed.Table().Known(key), r.regional.Table().Known(key))
-		r.publish(part, []byte("+"))
+	for _, key := range keys {
+		request := &command.Request{Level: c.Level, Timeout: c.Timeout, User: c.User, Timeline: c.Timeline}
+		request.Command = command.Command{Operation: command.Exists, Key: key}
+		start(&Call{Call: call.Call{Request: request, Deadline: c.Deadline, Done: done}, Reroute: reroute, BeganAt: c.BeganAt})
+	}
+}
+
+const (
+	// fewMerged is the effort of the keys that are merged together, beside one that is larger.
+	fewMerged = table.EntryEffort / 4
+	// mostCompared bounds what a transaction goes through in one event, if its keys differ again after they were merged.
+	mostCompared = 4 * table.EntryEffort
+)
+
+var errKeysKeepChanging = command.Errorf(command.Overloaded,
+	"too many of this transaction's keys are large and have recent weaker writes; retry, or use fewer of them")
+
+// mergesAhead reports whether a transaction has too much to compare and merge at once. Its keys are then merged a few
+// at a time, by strong reads of their own, and it is offered again. That is done once for each, since they may be busy.
+func (r *Replica) mergesAhead(c *Call) bool {
+	if len(c.otherKeys) == 0 {
+		return false
+	}
+	keys, total, largest := c.keys(), 0, 0
+	efforts := make([]int, len(keys))
+	for index, key := range keys {
+		if ours, theirs := r.regional.Table().Known(key), r.agreed.Table().Known(key); !ours.SameElements(theirs) {
+			efforts[index] = ours.EffortToCompare(theirs)
+		}
+		total += efforts[index]
+		largest = max(largest, efforts[index])
+	}
+	if total-largest <= fewMerged {
+		return false
+	}
+	var batch [][]byte
+	through := c.mergedAhead
+	for effort := 0; through < len(keys) && effort < fewMerged; through++ {
+		if effort += efforts[through]; efforts[through] > 0 {
+			batch = append(batch, keys[through])
+		}
+	}
+	if len(batch) == 0 {
+		if total > mostCompared {
+			c.Fail(errKeysKeepChanging)
+		}
+		return total > mostCompared
+	}
+	r.Counters["keys merged ahead of their transactions"] += uint64(len(batch))
+	readEach(c, batch, func(part *Call) {
+		if !r.Serve(part) {
+			part.Reroute(part, errRepairing)
+		}
+	}, func(hlc.Vector) {
+		c.mergedAhead = through
+		r.serveAgain(c, errKeysKeepChanging)
+	})
+	return true
+}
+
+// serveAgain starts a call from the beginning, unless it is so late that a write might end in doubt.
+func (r *Replica) serveAgain(c *Call, reason *command.Error) {
+	if r.Clock.Elapsed() >= c.lastStart() {
+		c.Fail(reason)
+	} else if !r.Serve(c) {
+		c.Reroute(c, reason)
 	}
 }

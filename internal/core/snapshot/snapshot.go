@@ -147,20 +147,11 @@ func (r *Rounds) advance(responses []command.Response) {
 
 // fallingShort returns the places of the responses that do not cover the others' pasts.
 func fallingShort(responses []command.Response) (places []int) {
-	// In each region's entry, the others' join is the latest of all, or the second latest for the one that has that.
-	var latest, second hlc.Vector
+	shown := make([]hlc.Vector, len(responses))
 	for index := range responses {
-		shown := responses[index].Past.Vector
-		second = second.Join(latest.Meet(shown))
-		latest = latest.Join(shown)
+		shown[index] = responses[index].Past.Vector
 	}
-	for place := range responses {
-		others := latest
-		for region, stamp := range responses[place].Past.Vector {
-			if stamp == latest[region] {
-				others[region] = second[region]
-			}
-		}
+	for place, others := range hlc.JoinOthers(shown) {
 		if !others.Within(responses[place].Coverage.Covered) {
 			places = append(places, place)
 		}

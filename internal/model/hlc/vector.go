@@ -92,3 +92,22 @@ func (v Vector) Earliest() Timestamp { return min(v[0], v[1], v[2]) }
 
 // Never is later than any timestamp.
 const Never = Timestamp(math.MaxInt64)
+
+// JoinOthers replaces each of some vectors with the join of the rest, and returns them.
+func JoinOthers(vectors []Vector) []Vector {
+	// In each region's entry, that is the latest of all, or the second latest for the one that has that.
+	var latest, second Vector
+	for _, vector := range vectors {
+		second = second.Join(latest.Meet(vector))
+		latest = latest.Join(vector)
+	}
+	for index, vector := range vectors {
+		vectors[index] = latest
+		for region, stamp := range vector {
+			if stamp == latest[region] {
+				vectors[index][region] = second[region]
+			}
+		}
+	}
+	return vectors
+}
