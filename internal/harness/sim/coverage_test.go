@@ -213,7 +213,7 @@ func TestATransactionMergesManyLargeKeysAFewAtATime(t *testing.T) {
 			lines = append(lines, fmt.Sprint("SCARD {shop}", set))
 		}
 		mergedAt := func() (merged int) {
-			s.in(eu)[0].Visit(func(n *node.Node) {
+			s.in(us)[0].Visit(func(n *node.Node) {
 				for set := range sets {
 					merged += n.Replica(0).Agreed().Table().Known(fmt.Append(nil, "{shop}", set)).Elements() / members
 				}
@@ -227,7 +227,8 @@ func TestATransactionMergesManyLargeKeysAFewAtATime(t *testing.T) {
 			s.transact(s.in(us)[0], request, fmt.Sprint(slices.Repeat([]int{members}, sets)))
 			answered = true
 		})
-		for merged := 0; !answered; s.Sleep(time.Millisecond) {
+		for merged := 0; !answered; {
+			s.Sleep(time.Millisecond)
 			now := mergedAt()
 			s.expect(now-merged <= sets/4, "%d sets were merged at once", now-merged)
 			merged = now

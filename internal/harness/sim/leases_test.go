@@ -294,7 +294,7 @@ func TestLeasesTakeOverTheDeadlinesOfAClusterThatServes(t *testing.T) {
 		shape.Version = version.Leases - 1
 	}
 	stageWith(t, 1, justBefore, func(s scene) {
-		s.roll(version.Leases, s.Machines...)
+		s.roll(laterRelease, s.Machines...)
 		near := s.visit(us)
 		for _, key := range []string{"extended", "untouched", "written"} {
 			near.gets(causal, "HSET "+key+" hat 1", "1")
@@ -303,7 +303,7 @@ func TestLeasesTakeOverTheDeadlinesOfAClusterThatServes(t *testing.T) {
 		near.gets(strong, "SET lock ann EX 15", "OK")
 		s.takePhase()
 		s.takePhase()
-		s.expectVersion(version.Leases, s.Machines...)
+		s.expectVersion(laterRelease, s.Machines...)
 		heal := s.cutOff(ap)
 		near.gets(strong, "SET lock bob NX", "nil")
 		near.gets(strong, "EXPIRE extended 1000", "1")

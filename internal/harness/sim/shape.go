@@ -86,7 +86,10 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	}
 	if options.Upgrades {
 		s.FaultTime += 3 * time.Second
-		s.Version = version.Oldest
+		s.Version = version.Newest - 1
+		if s.Overlap == 1 { // a third of the seeds, chosen with no further draw
+			s.Version = version.Oldest
+		}
 	}
 	s.InSyncSets = s.Limits.InSyncSets || options.InSyncSets
 	if options.InSyncSets {

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -78,4 +80,34 @@ func TestEveryReplyThatShowsATransactionHasATokenForAllOfIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The counter has been deleted and collected, so the release changes no cell of it. The tie has ended when ap returns,
+// and the bundle is at the end of a backlog.
+func TestAReleaseFromAMissingCounterLeadsToTheRestOfItsTransaction(t *testing.T) {
+	stageTransactions(t, func(limits *node.Limits) { limits.ChunkBytes, limits.TombstoneGrace = 200, 0 }, func(s scene) {
+		clerk := s.visit(us)
+		clerk.gets(strong, "SET {t}stock 5", "OK")
+		clerk.gets(strong, "RESERVE {t}stock order 2 PX 3600000", "[3 2]")
+		clerk.gets(strong, "DEL {t}stock", "1")
+		s.Sleep(30 * time.Second)
+		heal := s.isolate(s.in(ap)...)
+		s.fillShard(us, 0, "a", 3000)
+		s.fillShard(eu, 0, "b", 3000)
+		request := transactionOf("", "RELEASE {t}stock order", "INCR {t}refunds")
+		request.Once = []byte("id")
+		s.expect(printed(s.insist(s.in(us), request, 10*time.Second)) == "[1 1]", "the transaction fails")
+		s.settleBetween(us, eu)
+		s.expect(s.Until(3*time.Second, func() bool { return !slices.ContainsFunc(s.except(s.in(ap)), s.holdsTies) }), "ties stay")
+		heal()
+		s.expect(s.Until(time.Minute, func() bool {
+			reader := s.visit(ap)
+			if reader.ask(strong, "RESERVED {t}stock") != "0" {
+				return false
+			}
+			refunds := reader.ask(causal, "GET {t}refunds")
+			s.expect(refunds != "nil", "a reader is shown the release, and then not the refund")
+			return refunds == "1"
+		}), "the transaction never shows")
+	})
 }
