@@ -433,3 +433,6 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F8r: A power cut that lost nothing made followers start again](F8r-power-cut-restarted-followers.md)
 - [F34b: A reply of over 96 MiB could not be forwarded](F34b-reply-too-large-to-forward.md)
 - [A200: A large collection could not be read whole with a small cache](A200-read-waited-for-its-own-debt.md)
+- [B1: A token showed half of a transaction](B1-half-a-transaction.md)
+- [B2: A transaction showed a price without its listing](B2-price-without-its-listing.md)
+- [B3: One read of many sets stopped every node](B3-many-large-keys.md)

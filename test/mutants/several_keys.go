@@ -29,6 +29,8 @@ var severalKeysMutants = []mutant{
 		"core/replica/strong.go", " || !r.turns.admit(operation, barrier.Region)", ""},
 	{"coverage-inherited", "TestATransactionsWritesDependOnAllThatItRead", "",
 		"core/agreed/agreed.go", "past = token.Join(*read).Join(offered)", ""},
+	{"release-leaves-a-cell", "TestAReleaseFromAMissingCounterLeadsToTheRestOfItsTransaction", "",
+		"core/evaluate/reservation.go", "s.changed && s.hasNoCell()", "!s.changed && s.hasNoCell()"},
 	{"merge-ahead", "TestATransactionMergesManyLargeKeysAFewAtATime", "",
 		"core/replica/strong.go", " || r.mergesAhead(c)", ""},
 	{"bundle-past", "TestABundleDependsOnTheKeysThatNoLongerLackAnything", "",
