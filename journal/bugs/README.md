@@ -145,6 +145,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F5v: A key that both sides left to expire never does](F5v-cancelled-into-no-deadline.md)
 - [F5w: A heal took writes by a deadline that never came](F5w-marked-in-a-backlog.md)
 - [F5x: An expired field returned if another log had set its deadline](F5x-first-deadline-bound-one-origin.md)
+- [X1: A restarted region expired keys that had been extended while it was down](X1-restarted-region-expired-keys.md)
 - [F5y: A `PERSIST` that lost brought expired fields into the next life](F5y-persist-that-lost.md)
 - [F5z: At version 3, a backup held an expired hash with no deadline](F5z-backup-revived-an-expired-hash.md)
 - [K89: A struck region brings back a strong write without the one before it](K89-strong-write-without-its-cause.md)

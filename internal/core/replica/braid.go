@@ -235,7 +235,7 @@ func (l *loom) admits(c *Call, link *command.Request, stamp hlc.Timestamp) bool 
 	if !link.NeedsPast() || r.Clock.Elapsed() >= c.Deadline || r.lacksRoom(c) || r.congested(c) {
 		return false
 	}
-	if r.unregained(link) != nil || r.listener.heardWhileStarting(c) != 0 || l.changing[string(link.Key)] {
+	if r.unregained(link) != nil || r.listener.starting() || l.changing[string(link.Key)] {
 		return false
 	}
 	if !r.regional.Table().Knows(link.Key) {

@@ -73,7 +73,7 @@ func (r *Replica) publishBundle(c *Call, reply []byte) {
 		return
 	}
 	result := outcome{call: c, reply: reply, basis: b.Basis, foundIn: b.foundIn, bundle: b}
-	r.whenPublishable(result, b.effort, func() {
+	r.whenPublishable(result, b.Deltas, b.effort, func() {
 		switch {
 		case len(b.Deltas) == 0:
 			r.conclude(result, hlc.Vector{})

@@ -20,13 +20,14 @@ func (r *Replica) withLinks(c *Call, write []byte) (encoded []byte, chained bool
 	}
 	writes := append(make([][]byte, 0, 1+len(c.Chain)), write)
 	link := c.Link(0)
+	heard := r.listener.heardForLink(c)
 	for index := range c.Chain {
 		link.Command = c.Chain[index]
 		if !r.admitLink(&link) {
 			r.fetchLinks(c.User, c.Chain[index:])
 			break
 		}
-		writes = append(writes, regional.Write(&link, r.Peers.Version()))
+		writes = append(writes, regional.WithHeard(regional.Write(&link, r.Peers.Version()), heard))
 	}
 	if len(writes) == 1 {
 		return write, false

@@ -86,7 +86,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 			lacking.Receipts = r.agreed.Receipts(r.State, c.Key)
 		}
 		result, shown := outcome{call: c, reply: reply, basis: lacking.Basis, foundIn: r.era()}, ours.Vector()
-		r.whenPublishable(result, table.EffortToMerge(lacking.Delta.Parts), func() {
+		r.whenPublishable(result, []cell.Delta{lacking.Delta}, table.EffortToMerge(lacking.Delta.Parts), func() {
 			switch {
 			case len(lacking.Delta.Parts) == 0:
 				r.conclude(result, shown)
@@ -106,15 +106,19 @@ func (r *Replica) basis(agreedVector hlc.Vector) regional.Basis {
 	}
 }
 
-// whenPublishable runs next once the region has all that an outcome depends on. Effort is what it would take to merge.
-func (r *Replica) whenPublishable(result outcome, effort int, next func()) {
+// whenPublishable runs next once the region has all that an outcome depends on. Effort is what it would take to merge what it lacks.
+func (r *Replica) whenPublishable(result outcome, lacking []cell.Delta, effort int, next func()) {
 	c, past, rested := result.call, result.basis.Vector, r.restBefore(effort)
+	held := r.listener.holdsPublication(lacking)
 	r.enter(c, timeline.OtherRegions)
 	r.waitlist.Await(&c.Call, func() *command.Error {
 		// The sweep is no client, and is not worth passing a stopped shard for.
 		included := r.Frontier.Includes(past) || (c.Level == command.Strong && r.Frontier.Await(past))
 		if !included || !r.Received(past) {
 			return errDraining
+		}
+		if held && r.listener.starting() {
+			return errUnheard
 		}
 		if !rested() {
 			return errRationed
