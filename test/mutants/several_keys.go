@@ -31,6 +31,8 @@ var severalKeysMutants = []mutant{
 		"core/agreed/agreed.go", "past = token.Join(*read).Join(offered)", ""},
 	{"release-leaves-a-cell", "TestAReleaseFromAMissingCounterLeadsToTheRestOfItsTransaction", "",
 		"core/evaluate/reservation.go", "s.changed && s.hasNoCell()", "!s.changed && s.hasNoCell()"},
+	{"scan-revised", "TestAScanListsNoKeyThatHasExpiredSinceItBegan", "",
+		"core/replica/scan.go", "keys.Knows(key) {", "!keys.Knows(key) {"},
 	{"merge-ahead", "TestATransactionMergesManyLargeKeysAFewAtATime", "",
 		"core/replica/strong.go", " || r.mergesAhead(c)", ""},
 	{"bundle-past", "TestABundleDependsOnTheKeysThatNoLongerLackAnything", "",

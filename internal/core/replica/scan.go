@@ -198,14 +198,23 @@ func (r *Replica) scannedIn(view disk.View, bookmark scan.Bookmark) func() table
 	return func() table.Stored { return r.regional.ImageOf(checkpoint()).Stored }
 }
 
-// settleStep decides on the keys that a step has left, which may have been extended or marked since they were stored.
+// settleStep decides on the keys that may have been given a deadline, extended or marked since they were stored.
 func (r *Replica) settleStep(c *Call, step *scan.Step, next func()) {
-	if len(step.Unsettled) == 0 {
-		next()
-		return
-	}
 	if !r.Serving() {
 		c.Reroute(c, errRepairing)
+		return
+	}
+	step.Revise(func(key []byte) *table.Record {
+		// A key stays in the cache until its changes are stored.
+		if keys := r.regional.Table(); keys.Knows(key) {
+			if record := keys.Peek(key); !record.Missed() {
+				return record
+			}
+		}
+		return nil
+	})
+	if len(step.Unsettled) == 0 {
+		next()
 		return
 	}
 	fetched := r.awaitDisk(c, func() {

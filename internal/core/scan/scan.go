@@ -52,7 +52,8 @@ type Step struct {
 	mostFound int
 	cost      time.Duration
 	found     int
-	keys      []byte // as RESP
+	keys      []byte   // as RESP
+	names     [][]byte // the same keys, for Revise
 }
 
 // NewStep copies what it needs of c, so that a step may outlast its request.
@@ -160,8 +161,29 @@ func (s *Step) matches(key []byte) bool {
 
 func (s *Step) match(key []byte) {
 	if s.matches(key) {
-		s.keys = resp.AppendBulk(s.keys, key)
-		s.found++
+		s.list(key)
+	}
+}
+
+func (s *Step) list(key []byte) {
+	s.keys = resp.AppendBulk(s.keys, key)
+	s.found++
+	end := len(s.keys) - len("\r\n")
+	s.names = append(s.names, s.keys[end-len(key):end])
+}
+
+// Revise decides again on the keys that have been found, since a key's stored state may be some seconds old.
+// Changed returns its present state, or nil if that is the stored one. It may add to Unsettled.
+func (s *Step) Revise(changed func(key []byte) *table.Record) {
+	found := s.names
+	s.keys, s.names, s.found = make([]byte, 0, len(s.keys)), nil, 0
+	for _, key := range found {
+		switch record := changed(key); {
+		case record != nil && evaluate.Unsettled(record, s.Overdue):
+			s.Unsettled = append(s.Unsettled, key)
+		case record == nil || s.wantsType(record):
+			s.list(key)
+		}
 	}
 }
 
