@@ -438,3 +438,4 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [B2: A transaction showed a price without its listing](B2-price-without-its-listing.md)
 - [B3: One read of many sets stopped every node](B3-many-large-keys.md)
 - [B4: A scan listed keys that had expired since it began](B4-scan-listed-expired-keys.md)
+- [B5: A follower that changed region was refused](B5-follower-abroad-refused.md)

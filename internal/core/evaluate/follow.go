@@ -37,9 +37,8 @@ var (
 	replyBadCursor    = errorReply(command.ErrFollowCursor.Class, command.ErrFollowCursor.Message)
 	replyOtherHistory = errorReply(command.Behind,
 		"this node is out of touch, and may have missed a recovery that the cursor has seen; retry at another node")
-	replyBehindCursor = errorReply(command.Behind,
-		"this node is behind the cursor, and cannot tell which entries it has passed; retry, or ask another node")
-	replyLostPlace = errorReply(command.LostPlace,
+	replyBehindCursor = errorReply(command.ErrBehindCursor.Class, command.ErrBehindCursor.Message)
+	replyLostPlace    = errorReply(command.LostPlace,
 		"a recovery or a restore may have put entries behind this cursor; start again from 0, and pass over the ids that you have had")
 )
 

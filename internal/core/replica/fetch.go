@@ -42,7 +42,7 @@ func (r *Replica) readLarge(c *Call, record *table.Record) {
 	reply := r.replyTo(&c.Command, record)
 	if !record.Missed() {
 		share.spend(evaluate.ReplyCost(record, &c.Command, reply))
-		c.Done(r.answer(c.Request, reply, record.Vector()))
+		finishRead(c, r.answer(c.Request, reply, record.Vector()))
 		return
 	}
 	share.spend(evaluate.MissCost(record, &c.Command, reply))
@@ -52,7 +52,7 @@ func (r *Replica) readLarge(c *Call, record *table.Record) {
 		r.fetches++
 	})
 	if !started { // the cache has no room for the rows, so the core reads them itself
-		c.Done(r.answerOn(share, c.Request, r.regional.Record(c.Key)))
+		finishRead(c, r.answerOn(share, c.Request, r.regional.Record(c.Key)))
 		return
 	}
 	c.fetchRounds++

@@ -67,7 +67,21 @@ func (r *Replica) Read(request *command.Request) (response command.Response, ans
 	if cost >= quickCost || !share.affords() || evaluate.Unsettled(record, r.overdueAt(r.Clock.Elapsed())) {
 		return response, false
 	}
-	return r.answerOn(share, request, record), !record.Missed()
+	response = r.answerOn(share, request, record)
+	return response, !record.Missed() && !isBehindCursor(response)
+}
+
+func isBehindCursor(response command.Response) bool {
+	return response.Error != nil && *response.Error == *command.ErrBehindCursor
+}
+
+// finishRead answers a read, unless its cursor has come faster than the writes on which that rests. It then waits for them, as a token does.
+func finishRead(c *Call, response command.Response) {
+	if isBehindCursor(response) {
+		c.Reroute(c, command.ErrBehindCursor)
+	} else {
+		c.Done(response)
+	}
 }
 
 // answerOn reads at a ration's expense.
@@ -187,7 +201,7 @@ func (r *Replica) readFetched(c *Call) {
 			return
 		}
 		if share := r.Rations.of(c.Request, evaluate.ReadCost(record, &c.Command)); !r.putOff(c, share) {
-			c.Done(r.answerOn(share, c.Request, record))
+			finishRead(c, r.answerOn(share, c.Request, record))
 		}
 	})
 }

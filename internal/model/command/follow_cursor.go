@@ -14,6 +14,9 @@ import (
 // ErrFollowCursor refuses a cursor that XFOLLOW did not give for the key.
 var ErrFollowCursor = Errorf(Invalid, "invalid cursor; send 0, or a cursor that XFOLLOW gave for this key")
 
+// ErrBehindCursor is from a copy that has yet to receive writes on which a cursor rests. They are usually on their way.
+var ErrBehindCursor = Errorf(Behind, "this node is behind the cursor, and cannot tell which entries it has passed; retry, or ask another node")
+
 const cursorOrigins = hlc.Regions + 1
 
 // FollowCursor says how much of a Redis stream has been given. It is no token: nothing waits for it, so a forged one
