@@ -439,3 +439,17 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [B3: One read of many sets stopped every node](B3-many-large-keys.md)
 - [B4: A scan listed keys that had expired since it began](B4-scan-listed-expired-keys.md)
 - [B5: A follower that changed region was refused](B5-follower-abroad-refused.md)
+- [S10: `MSETNX` behind a script answered 1 and wrote nothing, or half](S10-half-of-a-step.md)
+- [S11: Deleted elements stopped a script half way](S11-stopped-by-tombstones.md)
+- [S12: Refilling an expired set stopped all nine nodes](S12-refill-of-an-expired-key.md)
+- [S13: `TTL` in a script stopped all nine nodes](S13-ttl-of-a-key-in-parts.md)
+- [S14: A stream of very small fields held up its reader's node](S14-stream-of-small-fields.md)
+- [S15: A user with no rights could fill every disk](S15-no-rights-filled-disks.md)
+- [S16: `erase` left a value that a script had quoted in an error or a status](S16-erase-kept-a-scripts-error.md)
+- [S17: `top` printed a user's terminal codes](S17-top-printed-escape-codes.md)
+- [S18: `MSET` answered `OK` under the id of an aborted transaction](S18-ok-under-an-aborted-id.md)
+- [S19: A script could pass its error off as a refusal](S19-forged-refusal.md)
+- [S20: Valid scripts answered unlike Redis](S20-lua-unlike-redis.md)
+- [S21: Keys that expired in turn starved a script](S21-expiring-keys-starved-a-script.md)
+- [S22: `SCRIPT LOAD` from many connections stalled a node](S22-script-load-stalled-a-node.md)
+- [S23: A backlog of transactions was revealed in one entry](S23-backlog-of-bundles.md)

@@ -35,7 +35,7 @@ func (m mutant) source() (file, changed string, err error) {
 
 // testPackage returns the package that has the mutant's test.
 func (m mutant) testPackage() (string, error) {
-	for _, pkg := range []string{m.pkg(), scripts, "./internal/core/regional", "./internal/core/evaluate", "./test/expiry"} {
+	for _, pkg := range []string{m.pkg(), scripts, "./internal/core/regional", "./internal/core/evaluate", "./internal/core/agreed", "./test/expiry"} {
 		counts, err := occurrences(pkg, "func "+m.test+"(")
 		if err != nil || len(counts) > 0 {
 			return pkg, err

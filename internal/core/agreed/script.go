@@ -4,31 +4,60 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/core/script"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
-// Every script runs in the log, even one that only reads. An entry begins nothing more once it has done its share of work,
+// Every script that names a key runs in the log, even one that only reads. An entry begins nothing more once it has done its share of work,
 // which is what keeps a burst of slow scripts from holding up a lane.
 
-// scriptStamps is what a transaction's span must allow for its scripts, which may run any commands.
-const scriptStamps = stampsPerCommand * hlc.Timestamp(command.MaxSteps)
-
-// runWithScripts gives them a time and a seed that come from the entry, and so are the same on every replica.
-func (t *transaction) runWithScripts(steps []command.Step) []byte {
+// runSteps gives the scripts a time and a seed that come from the entry, and so are the same on every replica.
+func (t *transaction) runSteps(c *command.Command, steps []command.Step) []byte {
 	m := t.machine
 	now := m.reading.Latest
 	if now == 0 {
 		now = m.clock
 	}
-	scripts := evaluate.Scripts{
-		Compiled: &m.compiled, Version: m.version, Date: now.Add(-m.reading.Lead), Seed: uint64(m.clock) * 0x9e3779b97f4a7c15 >> 32,
-		RecordOf: t.inHand.turnTo, Run: t.run,
+	running := evaluate.Transaction{
+		Work:     evaluate.Work{Tally: &m.tally, RecordOf: t.inHand.turnTo, Run: t.run},
+		Compiled: &m.compiled, Version: m.version, Date: now.Add(-m.reading.Lead), Seed: seedAt(m.clock),
 	}
-	reply := scripts.RunSteps(steps)
-	t.inHand.record.Handle(scripts.Meter().Effort())
-	m.outcome.ScriptsCost = scripts.Meter().Took()
+	m.table.BeginTally(&m.tally)
+	m.writer.Scripted = m.version >= version.Sixth && c.HasScript()
+	reply := running.RunSteps(steps)
+	m.writer.Scripted = false
+	m.table.EndTally()
+	t.inHand.record.Handle(running.Meter().Effort())
+	m.outcome.ScriptsCost = max(running.Meter().Took(), evaluate.PassedCost(&m.tally))
 	return reply
+}
+
+func seedAt(stamp hlc.Timestamp) uint64 { return uint64(stamp) * 0x9e3779b97f4a7c15 >> 32 }
+
+// unloggedScripts is for those that name no key, which one replica runs as reads. None of it is part of the state.
+type unloggedScripts struct {
+	compiled script.Cache
+	// seededAt grows with each run, so that no two draw the same numbers.
+	seededAt hlc.Timestamp
+	unpaid   time.Duration
+}
+
+func (m *Machine) runUnlogged(now hlc.Timestamp, steps []command.Step) []byte {
+	u := &m.unlogged
+	u.seededAt = max(u.seededAt+1, now)
+	u.compiled.BeginEntry()
+	running := evaluate.Transaction{Compiled: &u.compiled, Version: version.Newest, Date: now.Add(-m.reading.Lead), Seed: seedAt(u.seededAt)}
+	reply := running.RunSteps(steps)
+	u.unpaid += running.Meter().Took()
+	return reply
+}
+
+// TakeUnloggedCost returns about how long the scripts that Read has run have taken, since it was last called.
+func (m *Machine) TakeUnloggedCost() (cost time.Duration) {
+	cost, m.unlogged.unpaid = m.unlogged.unpaid, 0
+	return cost
 }
 
 // ScriptsCost estimates a command's scripts by their last runs. None is negligible, so each has a ration to pay for what it turns out to cost.
@@ -38,7 +67,7 @@ func (m *Machine) ScriptsCost(c *command.Command) (cost time.Duration) {
 	}
 	for _, step := range c.Steps() {
 		if step.Script != nil {
-			cost += max(evaluate.Negligible, m.compiled.Took(step.Script.Source))
+			cost += max(evaluate.Negligible, m.compiled.Took(step.Script.Source), m.unlogged.compiled.Took(step.Script.Source))
 		}
 	}
 	return cost

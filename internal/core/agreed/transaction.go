@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -24,9 +25,6 @@ import (
 //  4. An aborted transaction writes nothing. In particular it does not destroy an expired key.
 //  5. A step that fails undoes nothing and stops no other, as in Redis.
 
-// stampsPerCommand is more than a write takes together with all that evaluate.Writer.BeforeWrite puts before it.
-const stampsPerCommand = 8
-
 var (
 	replyAborted    = []byte("*-1\r\n")
 	replyStepWaited = []byte("-ERR this command was not run, since its key's deadline could not be settled\r\n")
@@ -37,8 +35,7 @@ var (
 // Read answers a strong read, given the view with which its offer was made. Now is as in evaluate.ReadAt.
 func (m *Machine) Read(now hlc.Timestamp, c *command.Command, view RegionView) []byte {
 	shown := shownKeys{view.Shown, view.OthersShown}
-	read := func(step *command.Command) []byte {
-		record := m.table.Record(step.Key)
+	read := func(record *table.Record, step *command.Command) []byte {
 		if step.Operation != command.GetWatch {
 			return m.readPlain(now, record, step)
 		}
@@ -46,16 +43,21 @@ func (m *Machine) Read(now hlc.Timestamp, c *command.Command, view RegionView) [
 		return resp.AppendBulk(nil, state.Text())
 	}
 	if c.Operation != command.ReadTransaction {
-		return read(c)
+		return read(m.table.Record(c.Key), c)
+	}
+	if c.HasScript() {
+		return m.runUnlogged(now, c.Steps())
+	}
+	if refusal := evaluate.RefuseWatches(m.table.Record, c.Watches()); refusal != nil {
+		return refusal
 	}
 	if !m.unchanged(m.table.Record, c, shown, 0) {
 		return replyAborted
 	}
-	steps := c.Steps()
-	if refusal := evaluate.RefuseSteps(m.table.Record, steps); refusal != nil {
-		return refusal
-	}
-	return evaluate.RunSteps(steps, read)
+	m.table.BeginTally(&m.tally)
+	defer m.table.EndTally()
+	work := evaluate.Work{Tally: &m.tally, RecordOf: m.table.Record, Run: read}
+	return work.ReadSteps(c.Steps())
 }
 
 // readPlain answers a read that may be a step.
@@ -83,13 +85,7 @@ type transaction struct {
 func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, shown shownKeys) []byte {
 	steps := c.Steps()
 	t := transaction{machine: m, inHand: inHand, keys: c.KeysOf(steps), token: token}
-	t.end = m.clock + stampsPerCommand*hlc.Timestamp(len(t.keys))
-	for _, step := range steps {
-		t.end += stampsPerCommand * hlc.Timestamp(len(step.Commands))
-	}
-	if c.HasScript() {
-		t.end += scriptStamps
-	}
+	t.end = m.clock + t.span(c, steps)
 	timeless := true
 	for _, key := range t.keys {
 		record := inHand.turnTo(key)
@@ -101,13 +97,15 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 		m.outcome.Deferred = true
 		return nil
 	}
+	if m.version >= version.Sixth {
+		if refusal := evaluate.RefuseWatches(inHand.turnTo, c.Watches()); refusal != nil {
+			return refusal
+		}
+	}
 	if !m.unchanged(inHand.turnTo, c, shown, m.clock) {
 		return replyAborted
 	}
-	if refusal := evaluate.RefuseSteps(inHand.turnTo, steps); refusal != nil {
-		return refusal
-	}
-	if refusal := evaluate.CrowdsScripts(inHand.turnTo, steps); refusal != nil {
+	if refusal := evaluate.RefuseSteps(inHand.turnTo, steps, m.version); refusal != nil {
 		return refusal
 	}
 	if len(t.keys) > 1 {
@@ -122,17 +120,44 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 		return nil
 	}
 	journaled := m.journal.Last()
-	var reply []byte
-	if c.HasScript() {
-		reply = t.runWithScripts(steps)
-	} else {
-		reply = evaluate.RunSteps(steps, t.run)
-	}
+	reply := t.runSteps(c, steps)
 	inHand.record.Handle(len(reply))
 	if len(t.keys) > 1 && m.journal.Last() > journaled {
 		m.ties.Tie(m.clock, t.members)
 	}
 	return reply
+}
+
+// stampsPerCommand is more than a write takes together with all that evaluate.Writer.BeforeWrite puts before it.
+const stampsPerCommand = 8
+
+// span returns how many stamps the transaction may take. It waits for any deadline among them, so from version.Sixth
+// they are as few as can be: keys that expire in turn would otherwise leave it no gap to run in.
+func (t *transaction) span(c *command.Command, steps []command.Step) hlc.Timestamp {
+	commands := 0
+	for _, step := range steps {
+		commands += len(step.Commands)
+	}
+	if t.machine.version < version.Sixth {
+		if c.HasScript() {
+			commands += command.MaxSteps
+		}
+		return hlc.Timestamp(stampsPerCommand * (len(t.keys) + commands))
+	}
+	// Once its key has been settled, a write takes one. Scripts share the limit on commands with the other steps.
+	if c.HasScript() && command.MayWrite(steps) {
+		commands = command.MaxSteps
+	}
+	const stampsPerMark = 1
+	stamps := stampsPerCommand + commands
+	for _, key := range t.keys {
+		if record := t.inHand.turnTo(key); record.Leased() {
+			stamps += stampsPerMark
+		} else if record.HasHadDeadline() {
+			stamps += stampsPerCommand
+		}
+	}
+	return hlc.Timestamp(stamps)
 }
 
 // refuseTie answers a transaction whose keys are too large to tie. If only their tombstones make them so, that passes by itself.
@@ -191,8 +216,8 @@ func (t *transaction) lifetime(asked command.Lifetime) command.Lifetime {
 	return given
 }
 
-func (t *transaction) run(c *command.Command) []byte {
-	m, record := t.machine, t.inHand.turnTo(c.Key)
+func (t *transaction) run(record *table.Record, c *command.Command) []byte {
+	m := t.machine
 	if !c.Operation.Writes() {
 		return m.readPlain(max(m.clock, m.reading.Latest), record, c)
 	}

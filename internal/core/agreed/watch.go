@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -60,6 +61,11 @@ func (m *Machine) watchState(record *table.Record, view RegionView) command.Watc
 
 // unchanged reports whether a transaction's watches all hold. A deadline up to overdue has come, marked or not.
 func (m *Machine) unchanged(recordOf evaluate.Records, c *command.Command, shown shownKeys, overdue hlc.Timestamp) bool {
+	type summary struct {
+		content [16]byte
+		written cell.Latest
+	}
+	summaries := map[string]summary{} // since a request may watch one large key many times
 	for _, watch := range c.Watches() {
 		state, valid := command.ParseWatchState(watch.State)
 		if !valid || state.History != m.doubtedIn {
@@ -68,7 +74,12 @@ func (m *Machine) unchanged(recordOf evaluate.Records, c *command.Command, shown
 		if m.floor > state.Settled && !shown.of(watch.Key).Within(state.Shown) {
 			return false
 		}
-		content, written := summarize(recordOf(watch.Key), overdue)
+		found, known := summaries[string(watch.Key)]
+		if !known || m.version < version.Sixth { // where each pass counts towards the end of the entry
+			found.content, found.written = summarize(recordOf(watch.Key), overdue)
+			summaries[string(watch.Key)] = found
+		}
+		content, written := found.content, found.written
 		if content != state.Content {
 			return false
 		}

@@ -10,10 +10,12 @@ import (
 // About how long each thing takes one replica. The core reads no clock, so it goes by these.
 const (
 	readByte      = time.Nanosecond
+	framedWord    = 10 * time.Nanosecond
 	cachedElement = 100 * time.Nanosecond
 	storedElement = 600 * time.Nanosecond // in a scan
 	storedByte    = 2 * time.Nanosecond
 	storedLookup  = 5 * time.Microsecond
+	datedElement  = 300 * time.Nanosecond // to find when it expires
 
 	writtenByte    = 8 * time.Nanosecond // logged, streamed and checkpointed
 	writtenElement = 4 * time.Microsecond
@@ -44,6 +46,9 @@ func hiddenCost(record *table.Record) time.Duration {
 	}
 	return ScanCost(record) + MergeCost(record.HiddenElements(), 0)
 }
+
+// PassedCost is what a transaction turned out to spend on its keys' rows.
+func PassedCost(tally *table.Tally) time.Duration { return times(tally.Passed, readByte) }
 
 // LoadCost is that of having the core read a value from the disk.
 func LoadCost(size int) time.Duration { return times(size, storedByte) }
@@ -84,6 +89,23 @@ func wholeCost(record *table.Record, _ *command.Command) time.Duration { return 
 func visitingCost(record *table.Record, _ *command.Command, _ []byte) time.Duration {
 	scanned, _ := elementCosts(record)
 	return times(record.Elements(), scanned)
+}
+
+// endsCost is that of finding when a key expires.
+func endsCost(record *table.Record, _ *command.Command) time.Duration {
+	if !inParts(record) {
+		return 0
+	}
+	return ScanCost(record) + times(record.LiveElements(), datedElement)
+}
+
+// comparingCost is that of an EXPIRE with a condition.
+func comparingCost(record *table.Record, c *command.Command) time.Duration {
+	return endsCost(record, c) + endingCost(record, c)
+}
+
+func endsSpent(record *table.Record, c *command.Command, _ []byte) time.Duration {
+	return endsCost(record, c)
 }
 
 // bulkyCost is the most that reading some elements can cost beyond finding them.

@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -36,8 +37,8 @@ func TestStepsAreCountedByWhatTheyGoThroughThoughTheirRepliesAreShort(t *testing
 		rest := slices.Repeat([]command.Step{then}, c.times)
 		held := newRecord()
 		run(t, held, cell.Author{Stamp: 1}, c.first)
-		refusals := fmt.Sprint(evaluate.RefuseSteps(only(held), rest) != nil,
-			evaluate.RefuseSteps(only(newRecord()), append([]command.Step{first}, rest...)) != nil)
+		refusals := fmt.Sprint(evaluate.RefuseSteps(only(held), rest, version.Newest) != nil,
+			evaluate.RefuseSteps(only(newRecord()), append([]command.Step{first}, rest...), version.Newest) != nil)
 		if refusals != fmt.Sprint(c.refused, c.refused) {
 			t.Errorf("%.12s and %d times %.20s: refused if the first came before, and if it is a step: %s", c.first, c.times, c.then, refusals)
 		}

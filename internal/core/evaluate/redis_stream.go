@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -79,6 +80,10 @@ func readRedisStream(buffer []byte, record *table.Record, c *command.Command, or
 	reply = slices.Grow(reply, min(mostReserved, expected*(record.LiveBytes()/record.Live(keytype.RedisStream)+4*bulkFraming)))
 	entriesAt, count := len(reply), 0
 	record.ScanEntries(entryName(c.First), entryName(c.Last)+"\x00", order, func(entry cell.Part) bool {
+		// A long reply is moved as seldom as can be, by taking the entries to come to be like those so far.
+		if count > 0 && len(reply) > mostReserved && cap(reply)-len(reply) < 2*len(reply)/count {
+			reply = slices.Grow(reply, min((expected-count+expected/32)*(len(reply)/count), 31*len(reply)))
+		}
 		reply = appendEntry(reply, &entry)
 		count++
 		return int64(count) != c.Number
@@ -109,9 +114,31 @@ func appendEntry(reply []byte, entry *cell.Part) []byte {
 	reply = appendEntryID(resp.AppendArray(reply, 2), entry.Name)
 	body := wire.NewReader(entry.Cell.Value())
 	count := body.Count()
-	reply = resp.AppendArray(reply, count)
-	for range count {
-		reply = resp.AppendBulk(reply, body.Blob())
+	return appendWords(resp.AppendArray(reply, count), body.Unread(), count)
+}
+
+// leastWordBytes is what an empty word takes in a reply. In an entry it takes one, so a stream may have millions.
+const leastWordBytes = len("$0\r\n\r\n")
+
+// appendWords converts an entry's.
+func appendWords(reply, words []byte, count int) []byte {
+	if size := len(words) + count*leastWordBytes; size > cap(reply)-len(reply) {
+		reply = slices.Grow(reply, max(size, len(reply)))
+	}
+	for ; count > 0 && len(words) > 0; count-- {
+		switch length := int(words[0]); {
+		case length == 0:
+			reply, words = append(reply, '$', '0', '\r', '\n', '\r', '\n'), words[1:]
+		case length < 0x80 && length < len(words): // which is then the whole of its length
+			reply, words = resp.AppendBulk(reply, words[1:1+length]), words[1+length:]
+		default:
+			rest := wire.NewReader(words)
+			reply = resp.AppendBulk(reply, rest.Blob())
+			words = rest.Unread()
+		}
+	}
+	for range count { // of an entry that is cut short
+		reply = resp.AppendBulk(reply, nil)
 	}
 	return reply
 }
@@ -248,9 +275,11 @@ func rangeCost(record *table.Record, c *command.Command) time.Duration {
 	return max(average, Negligible)
 }
 
-func walkingCost(record *table.Record, _ *command.Command, _ []byte) time.Duration {
+// walkingCost counts the words of the reply too, since it takes longer to frame a short one than to copy it.
+func walkingCost(record *table.Record, _ *command.Command, reply []byte) time.Duration {
 	scanned, _ := elementCosts(record)
-	return times(record.Scanned(), scanned)
+	words := min(bytes.Count(reply, []byte{'$'}), len(reply)/leastWordBytes)
+	return times(record.Scanned(), scanned) + times(words, framedWord)
 }
 
 // entriesCost is that of finding some entries, which may lie beyond all of the key's tombstones.

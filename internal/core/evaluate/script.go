@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// This file runs the steps of a transaction that has scripts. Nobody can tell beforehand what those will do, so from
-// the first script on each command is held to the transaction's limits as it comes, and gets an error past them.
+// This file runs the steps of a transaction that may write. Nobody can tell beforehand what a script will do, so from
+// the first one on each command is held to the transaction's limits as it comes. Past them it gets an error, and does nothing.
 
 // mostAmplifiedBytes is how much more a transaction's scripts may write than their arguments hold. A node's bounds on
 // memory go by the sizes of requests, so a short one must not write what only a long one could carry.
@@ -23,6 +24,10 @@ const mostAmplifiedBytes = 2 << 20
 const (
 	scriptRoomElements = 1024
 	scriptRoomBytes    = 2 << 20
+	// It takes many tombstones to use up the room that the largest key leaves. A key with that many must have room for
+	// all that the transaction could add: its own size, and ampleRoomBytes. So they stop no script that has begun.
+	manyDeadBytes  = (command.MaxKeptBytes - command.MaxCollectionBytes) / 2
+	ampleRoomBytes = 2 * mostAmplifiedBytes
 )
 
 var (
@@ -41,8 +46,9 @@ func init() {
 	writes[command.ScriptWrites] = write{apply: func(*Writer, *command.Command) []byte { return replyNotStrong }}
 }
 
-// CrowdsScripts returns the reply Crowded if a script would soon fail for tombstones, which pass by themselves, or else nil.
-func CrowdsScripts(recordOf Records, steps []command.Step) []byte {
+// crowdsScripts returns the reply Crowded if a script would soon fail for tombstones, which pass by themselves, or else nil.
+func crowdsScripts(recordOf Records, steps []command.Step, active version.Number) []byte {
+	mostKept := 0
 	for _, step := range steps {
 		for _, use := range step.Commands {
 			if use.Operation != command.ScriptWrites {
@@ -54,93 +60,119 @@ func CrowdsScripts(recordOf Records, steps []command.Step) []byte {
 			if lacksElements || lacksBytes {
 				return replyCrowded
 			}
+			if active >= version.Sixth && held.keptBytes-held.liveBytes > manyDeadBytes {
+				mostKept = max(mostKept, held.keptBytes)
+			}
 		}
+	}
+	if mostKept > 0 && mostKept+ampleRoomBytes+sizeOf(steps) > command.MaxKeptBytes {
+		return replyCrowded
 	}
 	return nil
 }
 
-// Scripts runs one transaction.
-type Scripts struct {
+// sizeOf returns that of the arguments of some steps, and of their scripts.
+func sizeOf(steps []command.Step) (size int) {
+	for _, step := range steps {
+		for index := range step.Commands {
+			size += step.Commands[index].Size()
+		}
+		if step.Script != nil {
+			for _, argument := range step.Script.Arguments {
+				size += len(argument)
+			}
+		}
+	}
+	return size
+}
+
+// Transaction runs one that may write, once RefuseSteps has let it begin.
+type Transaction struct {
+	Work
 	Compiled *script.Cache
 	Version  version.Number
 	// Date is what TIME gives, and Seed starts math.random.
-	Date     hlc.Timestamp
-	Seed     uint64
-	RecordOf Records
-	// Run is as for RunSteps.
-	Run func(*command.Command) []byte
+	Date hlc.Timestamp
+	Seed uint64
 
 	meter script.Meter
-	// begun means that a script has. The counts are of all commands so far, with work and bytes as in a forecast.
-	begun                      bool
-	commands, work, addedBytes int
+	// begun means that a script has, and stopped that a command has been refused. The counts are of all commands so far.
+	begun, stopped       bool
+	commands, addedBytes int
+	// foreseen takes the place of the work that is done, before version.Sixth.
+	foreseen int
 	// amplified is the size of the scripts' writes, less that of their arguments.
 	amplified int
 }
 
 // Meter returns what the interpreter has done.
-func (s *Scripts) Meter() *script.Meter { return &s.meter }
+func (t *Transaction) Meter() *script.Meter { return &t.meter }
 
-// RunSteps is the function of the same name, for steps that may be scripts.
-func (s *Scripts) RunSteps(steps []command.Step) []byte {
-	reply := resp.AppendArray(nil, len(steps))
+// RunSteps returns the transaction's reply.
+func (t *Transaction) RunSteps(steps []command.Step) []byte {
+	scripted := slices.ContainsFunc(steps, func(step command.Step) bool { return step.Script != nil })
+	reply := resp.AppendArray(make([]byte, 0, 16*(1+len(steps))), len(steps))
 	for index := range steps {
-		step := &steps[index]
-		if step.Script == nil {
-			reply = appendStep(reply, step, s.runWithinLimits)
-			continue
+		switch step := &steps[index]; {
+		case step.Script != nil:
+			own := t.runScript(step)
+			if len(reply)+len(own) > mostReplyBytes && len(own) > smallReplyBytes {
+				own = replyScriptUnsent
+			}
+			reply = append(reply, own...)
+		case t.Version < version.Sixth:
+			reply = t.appendStepInFifth(reply, step, scripted)
+		case len(step.Commands) > 0 && !t.admits(step.Commands):
+			reply = append(reply, replyPastLimits...)
+		default:
+			reply = appendStep(reply, step, t.runAdmitted)
 		}
-		own := s.runScript(step)
-		if len(reply)+len(own) > mostReplyBytes && len(own) > smallReplyBytes {
-			own = replyScriptUnsent
-		}
-		reply = append(reply, own...)
 	}
 	return reply
 }
 
-func (s *Scripts) runScript(step *command.Step) []byte {
-	s.begun = true
-	s.Seed++
-	input := script.Input{Source: step.Script.Source, Arguments: step.Script.Arguments, Seed: s.Seed}
+func (t *Transaction) runScript(step *command.Step) []byte {
+	t.begun = true
+	t.Seed++
+	input := script.Input{Source: step.Script.Source, Arguments: step.Script.Arguments, Seed: t.Seed, Version: t.Version}
 	for _, use := range step.Commands {
 		input.Keys = append(input.Keys, use.Key)
 	}
 	for _, argument := range input.Arguments {
-		s.amplified -= len(argument)
+		t.amplified -= len(argument)
 	}
-	return s.Compiled.Run(input, &s.meter, func(words [][]byte) []byte { return s.call(step, words) })
+	return t.Compiled.Run(input, &t.meter, func(words [][]byte) []byte { return t.call(step, words) })
 }
 
-func (s *Scripts) call(caller *command.Step, words [][]byte) []byte {
+func (t *Transaction) call(caller *command.Step, words [][]byte) []byte {
 	var upper command.Keyword
 	switch name := string(upper.Of(words[0])); {
 	case name == "TIME" && len(words) == 1:
-		reply := resp.AppendBulkString(resp.AppendArray(nil, 2), strconv.FormatUint(uint64(s.Date/1e6), 10))
-		return resp.AppendBulkString(reply, strconv.FormatUint(uint64(s.Date%1e6), 10))
+		reply := resp.AppendBulkString(resp.AppendArray(nil, 2), strconv.FormatUint(uint64(t.Date/1e6), 10))
+		return resp.AppendBulkString(reply, strconv.FormatUint(uint64(t.Date%1e6), 10))
 	case name == "PING" && len(words) == 1:
 		return replyPong
 	case (name == "PING" || name == "ECHO") && len(words) == 2:
 		return resp.AppendBulk(nil, words[1])
 	}
-	called, err := caller.ParseCall(words, s.Version)
+	called, err := caller.ParseCall(words, t.Version)
 	if err != nil {
 		return errorReply(err.Class, err.Message)
 	}
-	if !s.admits(called.Commands) {
+	if !t.admits(called.Commands) {
 		return replyPastLimits
 	}
-	if !s.mayWrite(called.Commands) {
+	if !t.mayWrite(called.Commands) {
 		return replyWritesTooMuch
 	}
 	for index := range called.Commands {
-		s.meter.NoteCommand(s.costOf(&called.Commands[index]))
+		t.meter.NoteCommand(t.costOf(&called.Commands[index]))
 	}
-	return appendStep(nil, &called, s.runAdmitted)
+	return appendStep(nil, &called, t.runAdmitted)
 }
 
-func (s *Scripts) mayWrite(commands []command.Command) bool {
-	amplified := s.amplified
+func (t *Transaction) mayWrite(commands []command.Command) bool {
+	amplified := t.amplified
 	for index := range commands {
 		if c := &commands[index]; c.Operation.Writes() {
 			amplified += c.Size()
@@ -149,44 +181,46 @@ func (s *Scripts) mayWrite(commands []command.Command) bool {
 	if amplified > mostAmplifiedBytes {
 		return false
 	}
-	s.amplified = amplified
+	t.amplified = amplified
 	return true
 }
 
 // costOf prices a command as a step of a transaction is priced. A write is made in each of two logs.
-func (s *Scripts) costOf(c *command.Command) time.Duration {
+func (t *Transaction) costOf(c *command.Command) time.Duration {
 	if !c.Operation.Writes() {
-		return ReadCost(s.RecordOf(c.Key), c)
+		return ReadCost(t.RecordOf(c.Key), c)
 	}
-	return 2 * (WriteCost(c) + HeldCost(s.RecordOf(c.Key), c))
+	return 2 * (WriteCost(c) + HeldCost(t.RecordOf(c.Key), c))
 }
 
-// admits counts some commands, which must all run or all be refused. Once it has refused any, it refuses all.
-func (s *Scripts) admits(commands []command.Command) bool {
-	s.commands += len(commands)
-	within := func() bool {
-		return !s.begun || (s.commands <= command.MaxSteps && s.work <= mostTransactionWork && s.addedBytes <= command.MaxKeptBytes)
+// admits counts the commands of one step or call, which must all run or all be refused. Once it has refused any, it refuses all.
+//
+// One command is held only to the work that was done before it. Several could do far more, so they go by their forecast too.
+func (t *Transaction) admits(commands []command.Command) bool {
+	if t.Version < version.Sixth {
+		return t.admitsInFifth(commands)
 	}
-	for index := 0; index < len(commands) && within(); index++ {
+	t.commands += len(commands)
+	work := t.done
+	for index := range commands {
 		c := &commands[index]
-		f := forecastOf(s.RecordOf(c.Key), c.Key, []command.Step{{Commands: commands[index : index+1]}})
-		s.work += f.work
 		if c.Operation.Writes() {
-			s.addedBytes += max(f.addedBytes, c.Size())
+			t.addedBytes += elementWork*mostAdded(c) + c.Size()
 		}
 	}
-	return within()
-}
-
-func (s *Scripts) runWithinLimits(c *command.Command) []byte {
-	if !s.admits([]command.Command{*c}) {
-		return replyPastLimits
+	if len(commands) > 1 && t.begun && !t.stopped && t.commands <= command.MaxSteps {
+		work += MostWork(t.RecordOf, []command.Step{{Commands: commands}})
 	}
-	return s.runAdmitted(c)
+	if t.begun {
+		t.stopped = t.stopped || t.commands > command.MaxSteps || work > mostTransactionWork || t.addedBytes > command.MaxKeptBytes
+	} else { // The forecast has allowed it. Should that be far out, no lane is held up for long.
+		t.stopped = work > 2*mostTransactionWork
+	}
+	return !t.stopped
 }
 
-func (s *Scripts) runAdmitted(c *command.Command) []byte {
-	reply := s.Run(c)
+func (t *Transaction) runAdmitted(c *command.Command) []byte {
+	reply := t.run(c)
 	if Crowded(reply) {
 		return replyNoRoomLeft
 	}

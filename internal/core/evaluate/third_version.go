@@ -1,6 +1,8 @@
 package evaluate
 
 import (
+	"math"
+
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
@@ -32,6 +34,9 @@ func (w *Writer) discardHidden(shown keytype.Type) {
 func (w *Writer) excused(held extent) extent {
 	if w.beforeFourth() {
 		return extent{kept: held.kept}
+	}
+	if w.Scripted {
+		held.kept = math.MaxInt
 	}
 	return held
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -14,12 +15,14 @@ import (
 // Package agreed runs them, since that takes a log's stamps.
 
 const (
-	// mostTransactionWork bounds what the steps may go through, counted as table.Effort is. It allows for two
+	// mostTransactionWork bounds what the steps may go through, counted as Work does. It allows for two
 	// passes through the largest key.
 	mostTransactionWork = 4 * table.EntryEffort
 	// Once the replies have passed mostReplyBytes, only small ones are added.
 	mostReplyBytes  = 8 << 20
 	smallReplyBytes = 256
+	// mostPriced is more than any ration can be owed. To price a range is to count its rows, so pricing stops there.
+	mostPriced = 250 * time.Millisecond
 )
 
 var (
@@ -54,8 +57,11 @@ func CostOnKey(record *table.Record, key []byte, steps []command.Step, watching 
 	if watching {
 		cost = ScanCost(record)
 	}
-	cost += times(min(forecastOf(new(table.Record), key, steps).work, mostTransactionWork), readByte) // on what they themselves write
+	cost += times(min(forecastOf(new(table.Record), key, steps, shownPass).work, mostTransactionWork), readByte) // on what they themselves write
 	for c := range commandsOn(key, steps) {
+		if cost > mostPriced {
+			break
+		}
 		if c.Operation.Writes() {
 			cost += WriteCost(c) - MergeCost(0, c.Size()) + HeldCost(record, c)
 		} else {
@@ -77,13 +83,40 @@ func commandsOn(key []byte, steps []command.Step) iter.Seq[*command.Command] {
 	}
 }
 
-// RefuseSteps returns the reply for a transaction that must not begin, or nil if it may. The reply may be
+// RefuseSteps returns the reply for a transaction that writes and must not begin, or nil if it may. The reply may be
 // Crowded. No step can be taken back, so this goes by the most that each could do.
-func RefuseSteps(recordOf Records, steps []command.Step) (refusal []byte) {
+func RefuseSteps(recordOf Records, steps []command.Step, active version.Number) []byte {
+	passes := shownPass
+	if active < version.Sixth {
+		passes = keptPass
+	}
+	if refusal := refuseByForecast(recordOf, steps, passes); refusal != nil {
+		return refusal
+	}
+	return crowdsScripts(recordOf, steps, active)
+}
+
+// RefuseWatches returns the reply for a transaction whose watched keys are too large to compare at once, or nil.
+// The reply may be Crowded.
+func RefuseWatches(recordOf Records, watches []command.Watch) []byte {
+	shown, held := 0, 0
+	counted := map[string]bool{}
+	for _, watch := range watches {
+		if !counted[string(watch.Key)] {
+			counted[string(watch.Key)] = true
+			record := recordOf(watch.Key)
+			shown += record.WorkToScan() + record.ShownValue().Size()
+			held += elementWork*record.Elements() + record.Size() + record.DeadBytes()
+		}
+	}
+	return refuseWork(shown, held)
+}
+
+func refuseByForecast(recordOf Records, steps []command.Step, passes passRule) (refusal []byte) {
 	work, addedBytes := 0, 0
 	for _, key := range command.KeysNamed(steps) {
 		record := recordOf(key)
-		held, most := extentOf(record), forecastOf(record, key, steps)
+		held, most := extentOf(record), forecastOf(record, key, steps, passes)
 		fitsBeside := func(elements, size int) bool {
 			return most.added == 0 || (elements+most.added <= maxKeptElements && size+most.addedBytes <= command.MaxKeptBytes)
 		}
@@ -99,8 +132,8 @@ func RefuseSteps(recordOf Records, steps []command.Step) (refusal []byte) {
 	return refusal
 }
 
-// RunSteps returns a transaction's reply. It calls run for each command in order, and an error stops no other.
-func RunSteps(steps []command.Step, run func(*command.Command) []byte) []byte {
+// runSteps returns a transaction's reply. It calls run for each command in order, and an error stops no other.
+func runSteps(steps []command.Step, run func(*command.Command) []byte) []byte {
 	if len(steps) == 1 && len(steps[0].Commands) > 1 && steps[0].Gathers() {
 		return gatherAlone(steps[0].Commands, run)
 	}
@@ -111,7 +144,7 @@ func RunSteps(steps []command.Step, run func(*command.Command) []byte) []byte {
 	return reply
 }
 
-// gatherAlone is RunSteps for an MGET with no other step, which has the limit that it would have outside a transaction.
+// gatherAlone is runSteps for an MGET with no other step, which has the limit that it would have outside a transaction.
 func gatherAlone(reads []command.Command, run func(*command.Command) []byte) []byte {
 	reply, gathered := resp.AppendArray(resp.AppendArray(nil, 1), len(reads)), 0
 	for index := range reads {
@@ -162,12 +195,17 @@ var replyOne = integerReply(1)
 // runIfNoneExist is MSETNX.
 func runIfNoneExist(sets []command.Command, run func(*command.Command) []byte) []byte {
 	for _, set := range sets {
-		if bytes.Equal(run(&command.Command{Operation: command.Exists, Key: set.Key}), replyOne) {
+		switch found := run(&command.Command{Operation: command.Exists, Key: set.Key}); {
+		case isError(found):
+			return found
+		case bytes.Equal(found, replyOne):
 			return integerReply(0)
 		}
 	}
 	for index := range sets {
-		run(&sets[index])
+		if reply := run(&sets[index]); isError(reply) {
+			return reply
+		}
 	}
 	return replyOne
 }
@@ -177,7 +215,7 @@ func runWithinBound(c *command.Command, replied int, run func(*command.Command) 
 	if replied <= mostReplyBytes {
 		return run(c)
 	}
-	if reads[c.Operation].estimate != nil {
+	if meaning := &reads[c.Operation]; meaning.estimate != nil && meaning.timed == nil { // a time is short
 		return replySkipped
 	}
 	reply := run(c)
@@ -185,4 +223,27 @@ func runWithinBound(c *command.Command, replied int, run func(*command.Command) 
 		return replyDropped
 	}
 	return reply
+}
+
+var replyUnkept = errorReply(command.Invalid, "this command ran in an earlier attempt under this ONCE id, but its reply was too large to keep")
+
+// Kept returns what to store of a write's reply, under its ONCE id. A short transaction must not fill nine disks, so past
+// the bound on what a script may write, an error takes the place of each large reply of a read or a script.
+func Kept(c *command.Command, reply []byte, active version.Number) []byte {
+	if len(reply) <= mostAmplifiedBytes || !c.Operation.IsTransaction() || active < version.Sixth {
+		return reply
+	}
+	steps := c.Steps()
+	kept := resp.AppendArray(nil, len(steps))
+	room, rest := mostAmplifiedBytes+c.Size(), reply[len(kept):]
+	for _, step := range steps {
+		var own []byte
+		own, rest = resp.CutValue(rest)
+		writes := step.Script == nil && len(step.Commands) > 0 && step.Commands[0].Operation.Writes()
+		if len(kept)+len(own) > room && len(own) > smallReplyBytes && !writes {
+			own = replyUnkept
+		}
+		kept = append(kept, own...)
+	}
+	return kept
 }

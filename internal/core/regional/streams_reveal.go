@@ -47,6 +47,18 @@ func (s *streams) admitting(frontier hlc.Vector) hlc.Vector {
 // could take 80,000 small ones. Their keys cannot all be fetched first, and to read them in the core takes minutes.
 const mostRevealedInEntry = 1024
 
+// weightOf returns what a record counts for towards that, given it from its delta on. From version.Sixth a bundle counts each of its keys.
+func (s *streams) weightOf(rest wire.Reader) (weight int) {
+	if *s.logVersion < version.Sixth {
+		return 1
+	}
+	eachDelta(rest, func(wire.Reader) bool {
+		weight++
+		return true
+	})
+	return weight
+}
+
 // hasRevealedItsShare reports whether the present entry must leave an origin's next write to a later one.
 func (s *streams) hasRevealedItsShare(origin hlc.Region) bool {
 	return s.revealEffort.Spent() || s.revealedInEntry[origin] >= mostRevealedInEntry && *s.logVersion >= version.Fifth
@@ -82,11 +94,11 @@ func (s *streams) eachAdmitted(frontier, leap hlc.Vector, visit func(delta wire.
 		}
 		s.queues[origin].Read(f.through[origin], func(stamp hlc.Timestamp, record []byte) bool {
 			r := wire.NewReader(record)
-			if f.writes[origin] == mostRevealedInEntry || !decodeStreamed(r).vector.Without(s.region).Within(admitted) {
+			if f.writes[origin] >= mostRevealedInEntry || !decodeStreamed(r).vector.Without(s.region).Within(admitted) {
 				return false
 			}
 			f.through[origin] = stamp
-			f.writes[origin]++
+			f.writes[origin] += s.weightOf(*r)
 			return eachDelta(*r, visit)
 		})
 	}
@@ -119,7 +131,6 @@ func (s *streams) reveal(merging bool) {
 	}
 	for origin, found := earliest(&ready); found && !s.hasRevealedItsShare(origin); origin, found = earliest(&ready) {
 		s.revealWrite(origin, ready[origin][0], merging)
-		s.revealedInEntry[origin]++
 		ready[origin][0] = readyWrite{} // or it would keep a chunk of the queue in memory
 		ready[origin] = ready[origin][1:]
 		if len(ready[origin]) == 0 {
@@ -199,6 +210,7 @@ func (s *streams) revealWrite(origin hlc.Region, next readyWrite, merging bool) 
 	write := &s.decoded
 	write.origin = origin
 	write.streamed.decode(r)
+	s.revealedInEntry[origin] += s.weightOf(*r)
 	if !s.into.showEncoded(write, *r, merging, &s.revealEffort) {
 		s.into.show(s.decodeRecord(origin, next.record), merging, &s.revealEffort)
 	}

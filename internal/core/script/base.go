@@ -5,19 +5,22 @@ import (
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // These are filled late, since their functions refer to them.
 var (
-	globals, stringLibrary   *table
-	nextFunction, ipairsStep lua.LValue
+	globals, stringLibrary     *table
+	nextFunction, ipairsStep   lua.LValue
+	redisInFifth, redisInSixth lua.LValue
 )
 
 func init() {
 	stringLibrary = library(stringFunctions(), nil)
 	nextFunction = builtin(next).value()
 	ipairsStep = builtin(nextInList).value()
-	redis := redisLibrary().value()
+	redisInFifth, redisInSixth = redisLibrary(version.Fifth).value(), redisLibrary(version.Sixth).value()
 	globals = library(map[string]builtin{
 		"assert":   assert,
 		"error":    raise,
@@ -39,8 +42,8 @@ func init() {
 		"bit":      bitLibrary().value(),
 		"cjson":    jsonLibrary().value(),
 		"math":     mathLibrary().value(),
-		"redis":    redis,
-		"server":   redis, // Valkey's name for it
+		"redis":    redisInFifth,
+		"server":   redisInFifth, // Valkey's name for it
 		"string":   stringLibrary.value(),
 		"table":    tableLibrary().value(),
 	})

@@ -9,6 +9,8 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/parse"
+
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // chunkName is what Redis calls a script in its errors.
@@ -22,6 +24,7 @@ const mostCachedBytes = 128 << 10
 type Cache struct {
 	programs map[string]*program
 	bytes    int
+	version  version.Number // for which they were compiled
 	// charged has the sources that have been run since BeginEntry. Unlike the rest, it is the same on every replica.
 	charged map[string]bool
 }
@@ -57,17 +60,20 @@ func (c *Cache) charge(source []byte, meter *Meter) {
 }
 
 // Check returns the error that Run would give for a script that does not compile.
-func Check(source []byte) error {
-	_, err := compile(source)
+func Check(source []byte, active version.Number) error {
+	_, err := compile(source, active)
 	return err
 }
 
-func (c *Cache) compile(source []byte, meter *Meter) *program {
+func (c *Cache) compile(source []byte, active version.Number, meter *Meter) *program {
+	if c.version != active {
+		c.programs, c.version = nil, active
+	}
 	if known := c.programs[string(source)]; known != nil {
 		return known
 	}
 	meter.missedBytes += len(source)
-	code, err := compile(source)
+	code, err := compile(source, active)
 	const leastBytes = 256
 	size := max(len(source), leastBytes)
 	if c.programs == nil || c.bytes+size > mostCachedBytes {
@@ -83,7 +89,7 @@ func (c *Cache) compile(source []byte, meter *Meter) *program {
 // refusal is the panic by which the rewriter rejects a script.
 type refusal string
 
-func compile(source []byte) (code *lua.FunctionProto, err error) {
+func compile(source []byte, active version.Number) (code *lua.FunctionProto, err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -95,6 +101,9 @@ func compile(source []byte) (code *lua.FunctionProto, err error) {
 	}()
 	if bytes.HasPrefix(source, []byte("#!")) {
 		return nil, compileError("a first line with #! is not supported")
+	}
+	if active >= version.Sixth {
+		source = respell(source)
 	}
 	chunk, err := parse.Parse(bytes.NewReader(source), chunkName)
 	if err == nil {

@@ -193,6 +193,9 @@ func (d *jsonDecoder) decode(depth int) lua.LValue {
 		return jsonNull
 	}
 	after := strings.TrimLeft(d.rest, "+-.0123456789eE")
+	if d.sixth { // Redis takes whatever C can read, such as Infinity, NaN and 0x10
+		after = strings.TrimLeft(d.rest, "+-.0123456789abcdefinptxyABCDEFINPTXY")
+	}
 	number, valid := d.toNumber(lua.LString(d.rest[:len(d.rest)-len(after)]))
 	if !valid || d.rest[0] == '.' {
 		d.reject("value")

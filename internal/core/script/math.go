@@ -27,7 +27,7 @@ func mathLibrary() *table {
 		"max":        extreme(func(a, b float64) bool { return a > b }),
 		"min":        extreme(func(a, b float64) bool { return a < b }),
 		"random":     random,
-		"randomseed": func(r *run) int { r.random = seeded(uint64(uint32(r.integer(1)))); return 0 },
+		"randomseed": func(r *run) int { r.random = seeded(uint64(uint32(r.wrapped(1)))); return 0 },
 	}, map[string]lua.LValue{"huge": lua.LNumber(math.Inf(1)), "pi": lua.LNumber(math.Pi)})
 }
 
@@ -70,6 +70,14 @@ func (g *generator) fraction() float64 {
 	return float64(uint64(*g>>17)%math.MaxInt32) / math.MaxInt32
 }
 
+// wrapped returns the low 32 bits of an argument, as C's conversion to an int does. So a time in milliseconds is a good seed.
+func (r *run) wrapped(place int) int {
+	if !r.sixth {
+		return r.integer(place)
+	}
+	return int(int32(truncate(r.number(place))))
+}
+
 func random(r *run) int {
 	fraction := r.random.fraction()
 	if r.count() == 0 {
@@ -78,9 +86,9 @@ func random(r *run) int {
 	if r.count() > 2 {
 		r.fail("wrong number of arguments")
 	}
-	lowest, highest := 1, r.integer(r.count())
+	lowest, highest := 1, r.wrapped(r.count())
 	if r.count() == 2 {
-		lowest = r.integer(1)
+		lowest = r.wrapped(1)
 	}
 	if lowest > highest {
 		r.badArgument(r.count(), "interval is empty")

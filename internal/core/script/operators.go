@@ -80,6 +80,9 @@ func global(r *run) int {
 		return r.returns(r.arguments.value())
 	}
 	value := globals.get(r.Meter, name)
+	if r.sixth && value == redisInFifth {
+		value = redisInSixth
+	}
 	if value == lua.LNil {
 		r.fail("Script attempted to access nonexistent global variable '%.64s'", name.String())
 	}
@@ -201,7 +204,11 @@ func construct(r *run) int {
 	r.step(r.count() / 2)
 	for place := 4; place <= r.count(); place++ {
 		if layout != "" && layout[0] == keyedField {
-			r.store(t, r.argument(place), r.argument(place+1))
+			// Lua stores listed fields in batches, and so after any keyed field that comes before the end of theirs.
+			const listedInBatch = 50
+			if key := ordinal(r.argument(place)); !r.sixth || key <= listed-listed%listedInBatch || key > listed {
+				r.store(t, r.argument(place), r.argument(place+1))
+			}
 			place++
 		} else {
 			listed++

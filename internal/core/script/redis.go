@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"crypto/sha1"
 	"encoding/hex"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	lua "github.com/yuin/gopher-lua"
 
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // This file has the library "redis", and converts between replies and Lua's values.
@@ -40,8 +43,8 @@ func Digest(source []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-func redisLibrary() *table {
-	return library(map[string]builtin{
+func redisLibrary(active version.Number) *table {
+	functions := map[string]builtin{
 		"call":         callOrThrow,
 		"pcall":        func(r *run) int { return r.returns(r.command()) },
 		"error_reply":  makeError,
@@ -53,9 +56,17 @@ func redisLibrary() *table {
 		"log":                func(*run) int { return 0 },
 		"replicate_commands": func(r *run) int { return r.returns(lua.LTrue) },
 		"setresp":            setProtocol,
-	}, map[string]lua.LValue{
+	}
+	constants := map[string]lua.LValue{
 		"LOG_DEBUG": lua.LNumber(0), "LOG_VERBOSE": lua.LNumber(1), "LOG_NOTICE": lua.LNumber(2), "LOG_WARNING": lua.LNumber(3),
-	})
+	}
+	if active >= version.Sixth {
+		functions["set_repl"] = functions["log"] // every replica makes every write
+		maps.Copy(constants, map[string]lua.LValue{
+			"REPL_NONE": lua.LNumber(0), "REPL_AOF": lua.LNumber(1), "REPL_SLAVE": lua.LNumber(2), "REPL_REPLICA": lua.LNumber(2), "REPL_ALL": lua.LNumber(3),
+		})
+	}
+	return library(functions, constants)
 }
 
 func setProtocol(r *run) int {
@@ -184,7 +195,7 @@ func (r *run) appendReply(reply []byte, value lua.LValue, depth int) []byte {
 func (r *run) appendTable(reply []byte, t *table, depth int) []byte {
 	if text, isError := r.tagged(t.value(), errorTag); isError {
 		r.step(min(len(text), mostLineBytes) / 8)
-		return appendError(reply, text)
+		return appendError(reply, r.disarmed(text))
 	}
 	if text, isStatus := r.tagged(t.value(), statusTag); isStatus {
 		r.step(min(len(text), mostLineBytes) / 8)
@@ -192,6 +203,11 @@ func (r *run) appendTable(reply []byte, t *table, depth int) []byte {
 	}
 	if depth == mostReplyDepth {
 		panic(replyTooDeep)
+	}
+	if r.sixth {
+		if typed, isTyped := r.appendTyped(reply, t, depth); isTyped {
+			return typed
+		}
 	}
 	count := 0
 	for count < len(t.list) && t.list[count] != lua.LNil {
@@ -204,12 +220,49 @@ func (r *run) appendTable(reply []byte, t *table, depth int) []byte {
 	return reply
 }
 
+// appendTyped is for a table that stands for one of RESP3's types. It gives the form that Redis sends in RESP2.
+func (r *run) appendTyped(reply []byte, t *table, depth int) (_ []byte, isTyped bool) {
+	field := func(name lua.LString) lua.LValue { return t.get(r.Meter, name) }
+	if number, isDouble := field("double").(lua.LNumber); isDouble {
+		return resp.AppendBulkString(reply, r.formatFloat(float64(number), 'g', 17)), true
+	}
+	if digits, isBig := field("big_number").(lua.LString); isBig {
+		r.scan(len(digits))
+		return r.appendReply(reply, lua.LString(onOneLine.Replace(string(digits))), depth), true
+	}
+	if _, hasFormat := r.tagged(field("verbatim_string"), "format"); hasFormat {
+		if text, hasText := r.tagged(field("verbatim_string"), "string"); hasText {
+			return r.appendReply(reply, lua.LString(text), depth), true
+		}
+	}
+	collection, isMap := tableOf(field("map")), true
+	if collection == nil {
+		collection, isMap = tableOf(field("set")), false
+	}
+	if collection == nil {
+		return nil, false
+	}
+	var elements []lua.LValue
+	for key, value := range collection.elements(r.Meter) {
+		if elements = append(elements, key); isMap {
+			elements = append(elements, value)
+		}
+	}
+	reply = resp.AppendArray(reply, len(elements))
+	for _, element := range elements {
+		reply = r.appendReply(reply, element, depth+1)
+	}
+	return reply, true
+}
+
+var onOneLine = strings.NewReplacer("\r", " ", "\n", " ")
+
 func (r *run) failureReply(failure lua.LValue) []byte {
 	if text, isError := r.tagged(failure, errorTag); isError {
-		return errorReply(text)
+		return errorReply(r.disarmed(text))
 	}
 	if text, isText := r.toText(failure); isText {
-		return errorReply("ERR " + text)
+		return errorReply(r.disarmed("ERR " + text))
 	}
 	return errorReply("ERR the script raised an error with a " + typeName(failure) + " value")
 }
@@ -220,12 +273,32 @@ func errorReply(text string) []byte { return appendError(nil, text) }
 var reservedClasses = strings.Fields(`NOQUORUM BEHIND OVERLOADED UNKNOWN UNAVAILABLE BADTOKEN LEVEL LOSTPLACE CROSSSLOT EXECABORT CLOSED
 	NOAUTH WRONGPASS NOPERM NOSCRIPT MOVED ASK TRYAGAIN LOADING READONLY CLUSTERDOWN MASTERDOWN NOREPLICAS`)
 
+const scriptSays = "ERR the script says: "
+
+// classOf returns the capital letters with which an error begins.
+func classOf(text string) string {
+	return text[:len(text)-len(strings.TrimLeft(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ"))]
+}
+
+// disarmed does for lax clients what appendError does for the rest. They trim any kind of space.
+func (r *run) disarmed(text string) string {
+	if !r.sixth {
+		return text
+	}
+	text = text[:min(len(text), mostLineBytes)]
+	unseen := func(c rune) bool { return unicode.IsSpace(c) || !unicode.IsGraphic(c) }
+	class := classOf(strings.TrimLeftFunc(strings.TrimPrefix(strings.TrimLeftFunc(text, unseen), "ERR "), unseen))
+	if slices.Contains(reservedClasses, class) {
+		return scriptSays + text
+	}
+	return text
+}
+
 func appendError(reply []byte, text string) []byte {
 	text = text[:min(len(text), mostLineBytes)]
 	claim := strings.TrimPrefix(strings.TrimLeft(text, spaces), "ERR ") // some clients look past that
-	class := claim[:len(claim)-len(strings.TrimLeft(claim, "ABCDEFGHIJKLMNOPQRSTUVWXYZ"))]
-	if slices.Contains(reservedClasses, class) || claim == "" {
-		text = "ERR the script says: " + text
+	if slices.Contains(reservedClasses, classOf(claim)) || claim == "" {
+		text = scriptSays + text
 	}
 	return appendLine(reply, '-', text)
 }

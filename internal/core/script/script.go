@@ -20,6 +20,8 @@ import (
 	"time"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // The bounds on the interpreter's stacks.
@@ -38,16 +40,18 @@ type Input struct {
 	Keys, Arguments [][]byte
 	// Seed starts math.random.
 	Seed uint64
+	// Version is the log's.
+	Version version.Number
 }
 
 // Run returns a script's reply in RESP2. That is an error if the script fails, or passes the meter's limits.
 func (c *Cache) Run(input Input, meter *Meter, call Call) []byte {
 	c.charge(input.Source, meter)
-	compiled := c.compile(input.Source, meter)
+	compiled := c.compile(input.Source, input.Version, meter)
 	if compiled.err != nil {
 		return errorReply("ERR " + compiled.err.Error())
 	}
-	r := &run{Meter: meter, call: call, random: seeded(input.Seed)}
+	r := &run{Meter: meter, call: call, random: seeded(input.Seed), sixth: input.Version >= version.Sixth}
 	r.keys = listOfWords(input.Keys)
 	r.arguments = listOfWords(input.Arguments)
 	before := meter.Took()
@@ -62,6 +66,8 @@ type run struct {
 	call            Call
 	keys, arguments *table
 	random          generator
+	// sixth means that the log is at version.Sixth or later, in which more is as in Redis.
+	sixth bool
 	// state is the interpreter of the innermost protected call, and depth counts those calls.
 	state *lua.LState
 	depth int
@@ -155,8 +161,12 @@ func (r *run) protect(function lua.LValue, arguments []lua.LValue) (results []lu
 }
 
 func (r *run) newState() *lua.LState {
+	stackValues := mostStackValues
+	if r.sixth {
+		stackValues *= 4 // so that the longest list can be passed on through "..."
+	}
 	state := lua.NewState(lua.Options{SkipOpenLibs: true, CallStackSize: mostFrames,
-		RegistrySize: 128, RegistryGrowStep: 1024, RegistryMaxSize: mostStackValues})
+		RegistrySize: 128, RegistryGrowStep: 1024, RegistryMaxSize: stackValues})
 	state.SetContext(r)
 	state.Panic = r.unwind
 	for _, sample := range [...]lua.LValue{lua.LNil, lua.LFalse, lua.LNumber(0), lua.LString(""), &lua.LFunction{}} {

@@ -13,6 +13,7 @@ import (
 	lua "github.com/yuin/gopher-lua"
 
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 var update = flag.Bool("update", false, "rewrite the results in testdata/pinned.txt, which no released version may change")
@@ -238,7 +239,7 @@ func BenchmarkCompiling(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				Check([]byte(source))
+				Check([]byte(source), version.Newest)
 			}
 		})
 	}

@@ -14,9 +14,35 @@ var (
 	errBadCount = Errorf(Invalid, "each command of ATOMIC must follow its count of words, as in ATOMIC 2 INCR k 3 EXPIRE k 60")
 )
 
+// AtomicSteps returns the words of each step of an ATOMIC, given those after its name, as far as they are well formed.
+// They share its memory.
+func AtomicSteps(words [][]byte) (steps [][][]byte) {
+	for len(words) >= 3 && isWatched(words[0]) {
+		words = words[3:]
+	}
+	for len(words) > 0 {
+		var step [][]byte
+		if step, words = cutCounted(words); step != nil {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+func isWatched(word []byte) bool { return bytes.EqualFold(word, []byte("WATCHED")) }
+
+// cutCounted returns nothing at all unless the first word counts some of those after it.
+func cutCounted(words [][]byte) (counted, rest [][]byte) {
+	count, err := ParseInteger(words[0])
+	if err != nil || count < 1 || count >= int64(len(words)) {
+		return nil, nil
+	}
+	return words[1 : 1+count], words[1+count:]
+}
+
 func (c *Command) parseAtomic(words [][]byte) (err *Error) {
 	var transaction Transaction
-	for len(words) > 0 && bytes.EqualFold(words[0], []byte("WATCHED")) {
+	for len(words) > 0 && isWatched(words[0]) {
 		if len(words) < 3 || len(words[1]) > MaxKeyBytes {
 			return errBadWatch
 		}
@@ -30,21 +56,21 @@ func (c *Command) parseAtomic(words [][]byte) (err *Error) {
 		words = words[3:]
 	}
 	for len(words) > 0 {
-		count, err := ParseInteger(words[0])
-		if err != nil || count < 1 || count >= int64(len(words)) {
+		counted, rest := cutCounted(words)
+		if counted == nil {
 			return errBadCount
 		}
 		if SyntaxNamed(words[1]) == nil {
 			return Errorf(Invalid, "ATOMIC takes only data commands, and '%.64s' is not one", words[1])
 		}
-		step, err := ParseStep(words[1 : 1+count])
+		step, err := ParseStep(counted)
 		if err != nil {
 			return err
 		}
 		if err := transaction.Add(step); err != nil {
 			return err
 		}
-		words = words[1+count:]
+		words = rest
 	}
 	*c, err = transaction.Command()
 	return err

@@ -108,11 +108,19 @@ func (c *Command) takeSoleStep(step Step) (err *Error) {
 	return err
 }
 
+var errAbortedUnderID = Errorf(Invalid, "this ONCE id was used for a watched transaction that was aborted, so this command did nothing; "+
+	"give each write an id of its own")
+
 // OfSoleStep returns the response to a command that is marked Sole, given that to its transaction.
 func (p Response) OfSoleStep() Response {
+	if string(p.Reply) == "*-1\r\n" { // the command has no watch, so this was kept for an earlier request
+		return Response{Error: errAbortedUnderID, Past: p.Past}
+	}
 	p.Reply = bytes.TrimPrefix(p.Reply, []byte("*1\r\n"))
 	if bytes.HasPrefix(p.Reply, []byte("-")) {
-		return Response{Error: ErrorIn(p.Reply), Past: p.Past}
+		// Some libraries send a script again if they find this word anywhere in its error, although it has run.
+		own := bytes.ReplaceAll(p.Reply, []byte(NoScript), []byte("NO-SCRIPT"))
+		return Response{Error: ErrorIn(own), Past: p.Past}
 	}
 	return p
 }

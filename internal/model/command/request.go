@@ -121,6 +121,16 @@ const (
 	NoPermission  Class = "NOPERM"
 )
 
+// Public returns the class as others than the client may be shown it. A script's own is its user's text, and may be a stored value.
+func (c Class) Public() Class {
+	switch c {
+	case NoQuorum, Behind, Overloaded, Unknown, BadToken, WrongLevel, WrongType, LostPlace, Moved, NoAuth, WrongPassword, NoPermission,
+		CrossSlot, NoScript:
+		return c
+	}
+	return Invalid
+}
+
 // Error is a failure as a client sees it.
 type Error struct {
 	Class   Class
@@ -135,7 +145,8 @@ func Errorf(class Class, format string, arguments ...any) *Error {
 func (e *Error) Error() string { return string(e.Class) + " " + e.Message }
 
 // ErrorIn returns the error that a reply holds, which must begin with a minus sign.
+// It trims only the spaces that package script looks past, or a script's own error could pass for a refusal.
 func ErrorIn(reply []byte) *Error {
-	class, message, _ := bytes.Cut(bytes.TrimSpace(reply[1:]), []byte(" "))
+	class, message, _ := bytes.Cut(bytes.Trim(reply[1:], " \t\n\v\f\r"), []byte(" "))
 	return &Error{Class: Class(class), Message: string(message)}
 }

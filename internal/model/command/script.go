@@ -126,6 +126,32 @@ func (c *Command) HasScript() bool {
 		slices.ContainsFunc(c.Arguments[1:], func(step []byte) bool { return Shape(step[0]) == Scripted })
 }
 
+// MayWrite reports whether any of some steps could change a key. A script cannot if it is read-only, or names none.
+func MayWrite(steps []Step) bool {
+	return slices.ContainsFunc(steps, func(step Step) bool {
+		return slices.ContainsFunc(step.Commands, func(c Command) bool { return c.Operation.Writes() })
+	})
+}
+
+// WithoutNeedlessID returns the request as a log should get it. A script that cannot write is safe to run again, so its
+// reply is not kept: otherwise a user who may write nothing could fill the disks.
+func (q *Request) WithoutNeedlessID() *Request {
+	if len(q.Once) == 0 || !q.HasScript() || MayWrite(q.Steps()) {
+		return q
+	}
+	bare := *q
+	bare.Once = nil
+	return &bare
+}
+
+// KeepOutOfLog makes a read of a transaction that has scripts and names no key, if the version allows. Any replica can
+// run it alone, so its words reach no disk.
+func (c *Command) KeepOutOfLog(active version.Number) {
+	if active >= version.Sixth && c.HasScript() && !c.Watching() && len(KeysNamed(c.Steps())) == 0 {
+		c.Operation, c.Number = ReadTransaction, int64(version.Sixth)
+	}
+}
+
 // callable lists, by version, the commands that scripts gained in it. A script can tell which exist and how they are
 // parsed, so both are part of the log's format. TestWhatScriptsMayCallIsPinned fails if either changes.
 var callable = map[version.Number]string{
@@ -172,11 +198,16 @@ func (s *Step) ParseCall(words [][]byte, active version.Number) (Step, *Error) {
 }
 
 func (s *Step) permits(c *Command, active version.Number) *Error {
-	declared := slices.IndexFunc(s.Commands, func(use Command) bool { return string(use.Key) == string(c.Key) })
-	switch {
-	case declared < 0:
+	if s.declared == nil {
+		s.declared = make(map[string]Operation, len(s.Commands))
+		for _, use := range slices.Backward(s.Commands) {
+			s.declared[string(use.Key)] = use.Operation
+		}
+	}
+	switch use, declared := s.declared[string(c.Key)]; {
+	case !declared:
 		return errUndeclaredKey
-	case c.Operation.Writes() && s.Commands[declared].Operation != ScriptWrites:
+	case c.Operation.Writes() && use != ScriptWrites:
 		return errWriteInCall
 	case c.LeastVersion() > active:
 		return errRefusedInCall

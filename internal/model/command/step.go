@@ -16,6 +16,8 @@ type Step struct {
 	Reply []byte
 	// Script is for a step whose shape is Scripted. Its commands only name its keys.
 	Script *Script
+	// declared has the operation that stands for each of that script's keys, once it has called a command.
+	declared map[string]Operation
 }
 
 // ParseStep reads a step from its words, with which it shares memory. An error must abort the transaction.

@@ -87,7 +87,7 @@ func (t *Transaction) Add(step Step) *Error {
 		t.sources[string(step.Script.Source)] = true
 	}
 	t.steps = append(t.steps, encoded)
-	t.writes = t.writes || step.Script != nil // which only a log runs
+	t.writes = t.writes || step.Script != nil // see KeepOutOfLog
 	for _, c := range step.Commands {
 		if len(t.keys) == 0 || !bytes.Equal(c.Key, t.keys[len(t.keys)-1]) {
 			t.keys = append(t.keys, bytes.Clone(c.Key))
@@ -216,9 +216,6 @@ func (c *Command) wellFormed() bool {
 		stepReader := wire.NewReader(encoded)
 		step.decode(stepReader)
 		commands += max(1, len(step.Commands))
-		if step.Script != nil && !c.Operation.Writes() {
-			return false
-		}
 		if stepReader.Err() != nil || commands > MaxSteps || slices.ContainsFunc(step.Commands, c.cannotHold) {
 			return false
 		}
@@ -228,6 +225,9 @@ func (c *Command) wellFormed() bool {
 	}
 	for _, watch := range c.Watches() {
 		keys = append(keys, watch.Key)
+	}
+	if c.HasScript() && !c.Operation.Writes() { // see KeepOutOfLog
+		return len(keys) == 0 && c.Number >= int64(version.Sixth)
 	}
 	return len(keys) == 0 || bytes.Equal(keys[0], c.Key) && CheckTogether(keys) == nil
 }

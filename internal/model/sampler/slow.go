@@ -72,6 +72,9 @@ func (s *Sampler) NoteSlow(f *Finished, now time.Duration) {
 	}
 	entry := slowEntry{*f, now}
 	entry.Key = bytes.Clone(f.Key)
+	if f.Error != nil {
+		entry.Error = &command.Error{Class: f.Error.Class.Public()}
+	}
 	entry.Timeline = new(timeline.Timeline)
 	if f.Timeline != nil {
 		*entry.Timeline = *f.Timeline

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/sampler"
 	"github.com/quayside/tidemark/internal/model/timeline"
 )
@@ -91,7 +92,7 @@ func (s Slow) request() string {
 		text += fmt.Sprintf(" and %d more", s.OtherKeys)
 	}
 	if s.Error != "" {
-		text = s.Error + ": " + text
+		text = string(command.Class(s.Error).Public()) + ": " + text // a node of an earlier release passes on a script's own
 	}
 	return text
 }

@@ -52,6 +52,14 @@ func (r *Rights) CheckScan(pattern []byte) *command.Error {
 	return nil
 }
 
+// CheckAnyKey returns NOPERM unless the rights cover some key. It is for a request that would be logged though it names none.
+func (r *Rights) CheckAnyKey() *command.Error {
+	if len(r.Read) == 0 && len(r.Write) == 0 {
+		return command.Errorf(command.NoPermission, "this user may not use any key, and so may run a script only once version 6 is active")
+	}
+	return nil
+}
+
 // CheckMonitor returns NOPERM unless the rights include watching the cluster, as an admin's do.
 func (r *Rights) CheckMonitor() *command.Error {
 	if !r.Admin && !r.Monitor {

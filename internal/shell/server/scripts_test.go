@@ -37,7 +37,7 @@ func TestANodeKnowsTheScriptsThatItHasBeenSent(t *testing.T) {
 		"EVALSHA "+strings.ToUpper(one)+" 1 k", "STRONG k once= return(1)",
 		"STRONG - ONCE a EVALSHA_RO "+two+" 1 k", "[STRONG k once=a return(2) …",
 		"MULTI", "OK", "EVALSHA "+two+" 1 k", "QUEUED", "EXEC", "[STRONG k once= return(2)]",
-		"ATOMIC 4 EVALSHA "+two+" 1 k", "(error) NOSCRIPT…",
+		"ATOMIC 4 EVALSHA "+two+" 1 k", "[STRONG k once= return(2)]", "ATOMIC 4 EVALSHA "+one[1:]+" 1 k", "(error) NOSCRIPT…",
 		"CAUSAL - EVALSHA "+one+" 1 k", "(error) LEVEL…", "EVALSHA "+one+" 2 a b", "(error) CROSSSLOT…",
 		"EVALSHA "+one+" 2 k", "(error) ERR Number of keys…", "EVALSHA "+one, "(error) ERR wrong number…",
 		"COMMAND GETKEYS EVALSHA x 1 k a", "[k]",

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/model/slot"
 )
 
@@ -47,14 +48,14 @@ func (w *watch) failedForNow() bool {
 func concludeWatches(watches []*watch, response command.Response) {
 	states := response.Reply
 	if len(watches) > 1 && response.Error == nil {
-		_, states = cutHeader(states)
+		_, states = resp.CutHeader(states)
 	}
 	for _, w := range watches {
 		w.answered = true
 		if w.failure = response.Error; w.failure == nil {
-			size, rest := cutHeader(states)
+			size, rest := resp.CutHeader(states)
 			w.state = bytes.Clone(rest[:size])
-			_, states = cutValue(states)
+			_, states = resp.CutValue(states)
 		}
 	}
 }

@@ -2,9 +2,17 @@ package once
 
 import "bytes"
 
-// quotes reports whether a row may hold a stored value, which a reply can only give as a bulk string.
-// Each owner puts its own fields before the reply, so this looks for such a string's heading anywhere.
-func quotes(row []byte) bool {
+// quotes reports whether a row may hold a stored value. Each owner puts its own fields before the reply, so this looks anywhere.
+func quotes(row []byte) bool { return hasBulkString(row) || hasWordedStep(row) }
+
+// hasWordedStep looks for an error, or a status other than OK, within an array. A script, whose reply is always in
+// its transaction's, may put any text in those.
+func hasWordedStep(row []byte) bool {
+	return bytes.Contains(row, []byte("\r\n-")) || bytes.Count(row, []byte("\n+")) > bytes.Count(row, []byte("\n+OK\r"))
+}
+
+// hasBulkString looks for the heading of one.
+func hasBulkString(row []byte) bool {
 	for {
 		_, rest, found := bytes.Cut(row, []byte{'$'})
 		if !found {

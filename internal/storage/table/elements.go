@@ -251,15 +251,19 @@ func (r *Record) hasEmptyRow() bool {
 func (r *Record) Scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
 	r.handled += r.effortToScan()
 	r.scan(start, end, order, visit)
+	r.noteWholeMiss()
+}
+
+func (r *Record) noteWholeMiss() {
 	if r.misses != nil && r.missed {
 		r.misses.scan.whole = true
 	}
 }
 
 // ScanValues is an ascending Scan of the live elements' values, which it need not decode. It reports false, and
-// does nothing, unless all the elements are cached and shown.
+// does nothing, unless all the elements are cached and shown, and no Tally is to count them.
 func (r *Record) ScanValues(start, end string, visit func(name string, value []byte)) (scanned bool) {
-	if r.knownFrom != "" || len(r.newcomers) > 0 || r.hidden > 0 {
+	if r.knownFrom != "" || len(r.newcomers) > 0 || r.hidden > 0 || r.tally() != nil {
 		return false
 	}
 	r.handled += r.effortToScan()
@@ -277,6 +281,15 @@ func (r *Record) ScanValues(start, end string, visit func(name string, value []b
 
 // scan is Scan for a caller that counts its own effort.
 func (r *Record) scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
+	if tally := r.tally(); tally != nil {
+		tally.charge(r, r.scanRows, start, end, order, visit)
+	} else {
+		r.scanRows(start, end, order, visit)
+	}
+}
+
+// scanRows is only for scan, and for a Tally.
+func (r *Record) scanRows(start, end string, order disk.Order, visit func(cell.Part) bool) {
 	if start < r.knownFrom {
 		r.loadIfSmall()
 	}

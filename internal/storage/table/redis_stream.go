@@ -254,7 +254,7 @@ func (r *Record) ScanEntries(start, end string, order disk.Order, visit func(cel
 	floor := NameAt(r.redisStream.liveFrom)
 	var lowest uint64
 	finished, tombstones := true, 0
-	r.scan(max(start, floor), max(end, floor), order, func(entry cell.Part) bool {
+	r.scanShown(max(start, floor), max(end, floor), order, func(entry cell.Part) bool {
 		r.scanned++
 		if !entry.Cell.Live() || (r.hidden > 0 && !entry.Cell.Shows(&r.cover.From)) {
 			tombstones++

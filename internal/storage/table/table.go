@@ -54,6 +54,7 @@ type Table struct {
 	searches  searchTally
 	awaiting  *awaiting // inside Await
 	allowance allowance // inside Allow
+	tally     *Tally    // inside a transaction
 
 	excerpts       map[string]*excerpt // by key
 	excerptBytes   int

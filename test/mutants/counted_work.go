@@ -1,0 +1,38 @@
+package main
+
+func init() { mutants = append(mutants, countedWorkMutants...) }
+
+var countedWorkMutants = []mutant{
+	{"work-survey", "TestNoCommandDoesMuchMoreThanItIsChargedFor", "",
+		"storage/table/survey.go", "if tally == nil || made != nil ||", "if true || made != nil ||"},
+	{"work-survey-follows-writes", "TestNoCommandDoesMuchMoreThanItIsChargedFor", "",
+		"storage/table/record.go", "made.note(name, old, updated, &r.cover.From)", ""},
+	{"work-refill", "TestNoCommandDoesMuchMoreThanItIsChargedFor", "",
+		"storage/table/recount.go", "reveals := false", "reveals := true"},
+	{"work-ttl-forecast", "TestNoCommandDoesMuchMoreThanItIsChargedFor", "",
+		"core/evaluate/forecast.go", "return whole, inParts(f.record)", "return whole, false"},
+	{"work-ttl-price", "TestNoCommandDoesMuchMoreThanItIsChargedFor", "",
+		"core/evaluate/cost.go", "if !inParts(record) {", "if true {"},
+	{"work-counted", "TestWorkThatDoesNotFitIsRefused", "",
+		"storage/table/tally.go", "t.Scanned += work", ""},
+	{"work-unseen", "TestNothingThatItsUserCannotSeeStopsATransaction", "",
+		"core/evaluate/transaction.go", "passes := shownPass", "passes := keptPass"},
+	{"lua-past-tombstones", "TestTombstonesStopNoScriptThatHasBegun", "",
+		"core/evaluate/third_version.go", "if w.Scripted {", "if false {"},
+	{"lua-close-deadlines", "TestAScriptRunsBetweenDeadlinesThatAreCloseTogether", "",
+		"core/agreed/transaction.go", "t.machine.version < version.Sixth", "t.machine.version <= version.Newest"},
+	{"kept-reply-of-a-reader", "TestOnlyAWriterHasItsReplyKeptAndNotAllOfALargeOne", "",
+		"core/agreed/agreed.go", "request = request.WithoutNeedlessID()", ""},
+	{"kept-reply-bound", "TestOnlyAWriterHasItsReplyKeptAndNotAllOfALargeOne", "",
+		"core/evaluate/transaction.go", "own = replyUnkept", ""},
+	{"lua-needs-a-right", "TestNoScriptOfAUserWithNoKeysIsLogged", "",
+		"shell/server/login.go", "return user.CheckAnyKey()", "return nil"},
+	{"lua-quotes", "TestAnyTextFromAScriptMayQuoteAValue", "",
+		"storage/once/quotes.go", " || hasWordedStep(row)", ""},
+	{"lua-own-class", "TestAScriptsOwnErrorIsListedAsERR", "",
+		"model/sampler/slow.go", "f.Error.Class.Public()", "f.Error.Class"},
+	{"bundle-weight", "TestAnEntryCountsEachKeyOfABundle", "",
+		"core/regional/streams_reveal.go", "weight++", "weight = 1"},
+	{"lua-one-compiler", "TestManyLoadsCompileEachScriptOnceAndOneAtATime", "",
+		"shell/server/scripts.go", "s.add(digest, source, true)", "s.add(digest, source, false)"},
+}
