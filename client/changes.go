@@ -140,8 +140,12 @@ func (r *shardReader) nextPage(ctx context.Context) changesPage {
 	if from == foreignCursor {
 		from = "0"
 	}
+	block := followBlock
+	if from == "0" || strings.HasPrefix(from, "l") { // so that the loop learns of a listing's end, though it has no keys
+		block = time.Millisecond // which keeps a long page off the connections that other calls share
+	}
 	reply, err := r.session.do(ctx, request{
-		level: Causal, inShard: string(slot.Key(r.lastSlot)), block: followBlock,
+		level: Causal, inShard: string(slot.Key(r.lastSlot)), block: block,
 		words: []string{"CHANGES", strconv.Itoa(r.shard), from, "MATCH", r.pattern, "COUNT", changesPerBatch},
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	cookieSeconds = 7 * 24 * 60 * 60
 	// maxRemovals keeps a response's headers well within the 4 KiB that nginx allows by default.
 	maxRemovals = 8
+	// maxSet is how many cookies a response sets before it keeps only enough to cover them.
+	maxSet = 8
 	// malformedToken stands in a session for text that cannot be a token. No node accepts it.
 	malformedToken = "malformed"
 	// A cookie has relayedValue if its response passed on a service's TokenHeader. Such a handler may make no call
@@ -31,6 +34,7 @@ type exchange struct {
 	options MiddlewareOptions
 	session *Session
 	checked bool
+	group   string // as in overlaps
 	// These are sorted.
 	inCookies []string
 	brought   []string // in cookies or the header
@@ -40,13 +44,18 @@ type exchange struct {
 func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exchange {
 	options.Secure = options.Secure || r.TLS != nil
 	e := &exchange{options: options}
-	for _, cookie := range r.Cookies() {
-		single, ours := strings.CutPrefix(cookie.Name, options.CookiePrefix)
-		if ours && !options.HeaderOnly && wellFormed(single) && !endsInAnotherToken(cookie.Name, single) {
+	// net/http would pass over names that browsers and the other clients take, such as one with a colon.
+	cookies := strings.Join(r.Header.Values("Cookie"), ";")
+	for cookie := range strings.SplitSeq(cookies, ";") {
+		name, value, _ := strings.Cut(strings.TrimSpace(cookie), "=")
+		single, ours := strings.CutPrefix(name, options.CookiePrefix)
+		if ours && !options.HeaderOnly && wellFormed(single) && !endsInAnotherToken(name, single) {
 			e.inCookies = append(e.inCookies, single)
-			e.checked = e.checked || cookie.Value == relayedValue
+			e.checked = e.checked || value == relayedValue
 		}
 	}
+	e.group = strings.Join([]string{options.CookiePrefix, cookies,
+		r.Header.Get(TokenHeader), r.Header.Get("User-Agent"), r.Header.Get("X-Forwarded-For")}, "\n")
 	e.inCookies = union(e.inCookies)
 	e.session = c.Session(slices.Concat(e.inCookies, tokensIn(r.Header))...)
 	e.session.tidier = new(tidier)
@@ -60,8 +69,11 @@ func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exch
 
 // endsInAnotherToken reports whether a cookie is that of a middleware whose prefix starts with this one's, or is the start of it.
 func endsInAnotherToken(name, afterPrefix string) bool {
-	const tokenStart = "Ag" // of every token of version 2
-	return len(afterPrefix) != token.Length && len(name) > token.Length && strings.HasPrefix(name[len(name)-token.Length:], tokenStart)
+	if len(afterPrefix) == token.Length || len(name) <= token.Length {
+		return false
+	}
+	ending := name[len(name)-token.Length:]
+	return ending[0] == 'A' && 'g' <= ending[1] && ending[1] <= 'v' // version 2, and whatever marks follow it
 }
 
 // check has a node merge the request's tokens and sign them anew, or else finds the bad ones.
@@ -99,7 +111,8 @@ func (e *exchange) addTokens(header http.Header) {
 	if e.session.tidier.leftOut.Load() {
 		header.Set(PartialHeader, "1")
 	}
-	held, named, rejected := e.session.past.snapshot(), tokensIn(header), e.session.tidier.bad.Load()
+	held, issued := e.session.past.snapshotWithIssued()
+	named, rejected := tokensIn(header), e.session.tidier.bad.Load()
 	value := plainValue
 	if header.Get(TokenHeader) != "" {
 		value = relayedValue
@@ -126,14 +139,15 @@ func (e *exchange) addTokens(header http.Header) {
 	}
 	replaced := len(without(e.brought, held)) > 0
 	if includes(held, overflow) {
-		held, replaced = e.inCookies, false
+		// If the handler caused it and no call has failed for it, the user's next request must.
+		held, replaced = union(e.inCookies, issued, without([]string{overflow}, e.brought)), false
 	}
 	good := without(union(held, named), bad)
+	inHeader := good
 	if len(good) > token.MaxMerged {
-		header.Set(TokenHeader, joinTokens(without(good, e.inCookies)))
-	} else {
-		header.Set(TokenHeader, joinTokens(good))
+		inHeader = without(good, e.inCookies)
 	}
+	header.Set(TokenHeader, joinTokens(fewOf(inHeader, issued, token.MaxMerged)))
 	if e.options.HeaderOnly {
 		return
 	}
@@ -143,40 +157,81 @@ func (e *exchange) addTokens(header http.Header) {
 	// Each token is a cookie of its own, and a response removes only those that its request brought. With one cookie,
 	// the slower of two requests would undo what the quicker had seen. A token that was brought is set again if it
 	// has replaced others, since another response may have removed it meanwhile.
-	for _, single := range good {
-		if replaced || !includes(known, single) || includes(named, single) {
-			header.Add("Set-Cookie", e.cookie(single, value, e.options.Domain, cookieSeconds))
-		}
+	set := good
+	if !replaced {
+		set = without(good, without(known, named))
 	}
-	for _, removal := range e.removals(good, bad) {
+	set = fewOf(set, issued, maxSet)
+	set, outdone := e.share(set, value, issued, without(named, e.brought))
+	for _, single := range set {
+		header.Add("Set-Cookie", e.cookie(single, value, e.options.Domain, cookieSeconds))
+	}
+	for _, removal := range e.removals(union(good, set), bad, outdone) {
 		header.Add("Set-Cookie", removal)
 	}
 }
 
-// removals has bad cookies first. The rest are picked at random, so that overlapping responses remove different ones.
-func (e *exchange) removals(good, bad []string) []string {
+// share trades tokens with the responses that overlap this one. Those of nodes and those of services are kept apart, and
+// any other may be forged, so it is set as it is.
+func (e *exchange) share(own []string, value string, issued, relayed []string) (set, outdone []string) {
+	for source, tokens := range [...][]string{issued, relayed} {
+		if rest := without(own, tokens); len(rest) < len(own) {
+			shared, earlier := e.session.client.overlaps.join(fmt.Sprint(source, value, e.group), without(own, rest))
+			own, set, outdone = rest, append(set, shared...), append(outdone, earlier...)
+		}
+	}
+	set = union(own, set)
+	return set, without(outdone, set)
+}
+
+// fewOf covers some sorted tokens if there are more than most, as when a handler has gathered them from many services.
+// Any but the issued ones may be bad, so they never stand in for those. If too many cannot be read, the user's next
+// request gets ErrBadToken, and does not go on without them.
+func fewOf(tokens, issued []string, most int) []string {
+	if len(tokens) <= most {
+		return tokens
+	}
+	others := without(tokens, issued)
+	cover, unknown := token.Cover(others)
+	few := union(without(tokens, others), cover)
+	if len(unknown) > 0 && len(few)+len(unknown) > most {
+		unknown = []string{overflow}
+	}
+	return union(few, unknown)
+}
+
+// removals has bad cookies first, and then those of overlapping responses. The rest are picked at random, so that overlapping responses remove different ones.
+func (e *exchange) removals(good, bad, outdone []string) []string {
 	var first, rest []string
 	for _, single := range without(e.inCookies, good) {
 		if !includes(bad, single) {
-			rest = append(rest, e.cookie(single, plainValue, e.options.Domain, -1))
+			rest = append(rest, e.cookie(single, plainValue, e.options.Domain, 0))
 			continue
 		}
-		first = append(first, e.cookie(single, plainValue, e.options.Domain, -1))
+		first = append(first, e.cookie(single, plainValue, e.options.Domain, 0))
 		if e.options.Domain != "" { // it may be from before that was set
-			first = append(first, e.cookie(single, plainValue, "", -1))
+			first = append(first, e.cookie(single, plainValue, "", 0))
 		}
+	}
+	for _, single := range outdone {
+		first = append(first, e.cookie(single, plainValue, e.options.Domain, 0))
 	}
 	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 	all := append(first, rest...)
 	return all[:min(len(all), maxRemovals)]
 }
 
+// cookie must come with a form that another site posts, as after a payment. A token grants no right, so that is safe.
+// Browsers take SameSite=None only with Secure, and a cookie that says nothing is the nearest thing without it.
 func (e *exchange) cookie(single, value, domain string, seconds int) string {
-	cookie := http.Cookie{
-		Name: e.options.CookiePrefix + single, Value: value, Path: "/", Domain: domain, MaxAge: seconds,
-		Secure: e.options.Secure, HttpOnly: true, SameSite: http.SameSiteLaxMode,
+	cookie := fmt.Sprintf("%s%s=%s; Path=/; Max-Age=%d; HttpOnly", e.options.CookiePrefix, single, value, seconds)
+	if domain != "" {
+		cookie += "; Domain=" + domain
 	}
-	return cookie.String()
+	if e.options.Secure {
+		cookie += "; Secure; SameSite=None"
+	}
+	return cookie
 }
 
 func union(lists ...[]string) []string {

@@ -33,6 +33,7 @@ type flowKey struct {
 	atHomeIn uint8
 	size     uint8
 	hurry    hurry
+	removes  bool
 }
 
 // These stand for the shard of a request that names no key, and of one that names several.
@@ -44,9 +45,9 @@ const probeGap = 100 * time.Millisecond
 // leastOpenCalls are admitted even in an overload in which nothing is answered, and find out when it has ended.
 const leastOpenCalls = 16
 
-// flowOf keeps every flow for good. A shard has eight for each lane and hurry, at most.
+// flowOf keeps every flow for good. Their keys have few values.
 func (c *Client) flowOf(r *request) *flow {
-	key := flowKey{lastSlot: noShard, lane: laneOf(r), atHomeIn: r.atHomeIn(), size: r.size(), hurry: r.hurry}
+	key := flowKey{lastSlot: noShard, lane: laneOf(r), atHomeIn: r.atHomeIn(), size: r.size(), hurry: r.hurry, removes: r.removes()}
 	if r.namesSeveralKeys() {
 		key.lastSlot = severalShards
 	} else if r.level != "" {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"time"
 
 	"github.com/quayside/tidemark/internal/security/token"
@@ -78,4 +79,16 @@ func (r *request) size() uint8 {
 		return 1
 	}
 	return 2
+}
+
+// removes reports whether a request is a weaker write that only removes. A node whose disk is full sheds other writes, and takes these.
+func (r *request) removes() bool {
+	if r.once == "" || r.level == Strong {
+		return false
+	}
+	switch strings.ToUpper(r.words[0]) {
+	case "DEL", "UNLINK", "HDEL", "SREM", "ZREM", "ZREMRANGEBYSCORE", "XDEL", "XTRIM":
+		return true
+	}
+	return false
 }

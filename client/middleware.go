@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 )
@@ -30,6 +32,25 @@ type MiddlewareOptions struct {
 	Domain string
 	// Secure keeps the cookies to HTTPS behind a proxy that ends TLS. A request that came by TLS needs no setting.
 	Secure bool
+}
+
+var (
+	usablePrefix = regexp.MustCompile(`^[!-:<>-~]+$`)
+	usableDomain = regexp.MustCompile(`^[\w.-]*$`)
+	// Browsers drop a cookie with such a name unless it is Secure, and for "Host" also if it has a Domain.
+	securePrefix = regexp.MustCompile(`(?i)^__(?:Secure|(Host))-`)
+)
+
+// completed panics if a browser would drop the cookies, which no later call could notice.
+func (o MiddlewareOptions) completed() MiddlewareOptions {
+	o.CookiePrefix = cmp.Or(o.CookiePrefix, defaultCookiePrefix)
+	special := securePrefix.FindStringSubmatch(o.CookiePrefix)
+	o.Secure = o.Secure || special != nil
+	forOneHost := special != nil && special[1] != ""
+	if !usablePrefix.MatchString(o.CookiePrefix) || !usableDomain.MatchString(o.Domain) || forOneHost && o.Domain != "" {
+		panic(fmt.Sprintf("tidemark: no browser keeps a cookie with the prefix %q and the domain %q", o.CookiePrefix, o.Domain))
+	}
+	return o
 }
 
 type sessionKey struct{}
@@ -57,8 +78,10 @@ func StreamingSessionFrom(ctx context.Context) *Session {
 // A handler gets the session from SessionFrom. The body begins when the handler returns, flushes, or has written over
 // 64 KiB. No cookie could carry a later call, so that fails with ErrInvalid, and a write that is still under way ends in
 // ErrUnknown. A handler that must go on, as for server-sent events, uses StreamingSessionFrom.
+//
+// It panics if no cookie can have the options' prefix or domain.
 func (c *Client) Middleware(next http.Handler, options MiddlewareOptions) http.Handler {
-	options.CookiePrefix = cmp.Or(options.CookiePrefix, defaultCookiePrefix)
+	options = options.completed()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		writer := &tokenWriter{ResponseWriter: w, exchange: c.beginExchange(r, options)}
 		defer writer.begin() // for a handler that writes nothing, or panics

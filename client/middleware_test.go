@@ -86,23 +86,30 @@ func TestAWriteBeforeTheBodyIsSentReachesACookie(t *testing.T) {
 	}
 }
 
-func TestVeryManyOverlappingResponsesLeaveCookiesThatAProxyPasses(t *testing.T) {
+// Each response comes from a client of its own, as from so many processes, none of which knows of another's cookie.
+func TestOverlappingResponsesOfVeryManyProcessesLeaveCookiesThatAProxyPasses(t *testing.T) {
 	known.Bug(t, "F24", "bytes of cookies")
 	var latest hlc.Timestamp
-	handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		latest++
-		client.SessionFrom(r.Context()).Merge(tokenOf(hlc.Vector{latest}))
+		w.Header().Set(client.TokenHeader, tokenOf(hlc.Vector{latest}))
 	})
-	site := startRegion(t, succeed).dial(t).Middleware(handler, client.MiddlewareOptions{})
-	next := httptest.NewRequest("GET", "/", nil)
+	region := startRegion(t, succeed)
+	jar := map[string]bool{}
 	for range 150 {
 		recorder := httptest.NewRecorder()
-		site.ServeHTTP(recorder, httptest.NewRequest("GET", "/", nil))
+		region.dial(t).Middleware(handler, client.MiddlewareOptions{}).ServeHTTP(recorder, httptest.NewRequest("GET", "/", nil))
 		for _, cookie := range recorder.Result().Cookies() {
-			next.AddCookie(cookie)
+			jar[cookie.Name] = cookie.MaxAge > 0
 		}
 	}
-	if size := len(next.Header.Get("Cookie")); size > 8<<10 {
+	size := 0
+	for name, kept := range jar {
+		if kept {
+			size += len(name + "=1; ")
+		}
+	}
+	if size > 8<<10 {
 		t.Errorf("the next request has %d bytes of cookies", size)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Do sends any data command that has a key, for what the typed methods cannot say. It is routed and retried as they
-// are. The reply is nil, a string, an int64, or an []any of those.
+// are. The reply is nil, a string, an int64, or an []any of those. A script that fails gives ErrScript, as in Eval.
 func (s *Session) Do(ctx context.Context, level Level, words ...string) (any, error) {
 	var syntax *command.Syntax
 	if len(words) > 0 {
@@ -16,6 +16,9 @@ func (s *Session) Do(ctx context.Context, level Level, words ...string) (any, er
 	}
 	if syntax == nil {
 		return nil, ErrInvalid.saying("the first word must name a data command")
+	}
+	if syntax.RunsScript() && level == Strong {
+		return s.runScript(ctx, words)
 	}
 	send := s.read
 	if syntax.Operation.Writes() {

@@ -12,8 +12,11 @@ import (
 //
 // A script that fails gives ErrScript, whose Message is the script's own error. Its earlier writes stay.
 func (s *Session) Eval(ctx context.Context, script string, keys []string, arguments ...string) (any, error) {
-	// As a step, the script's error comes inside a reply, and so cannot be taken for a node's.
-	step := slices.Concat([]string{"EVAL", script, strconv.Itoa(len(keys))}, keys, arguments)
+	return s.runScript(ctx, slices.Concat([]string{"EVAL", script, strconv.Itoa(len(keys))}, keys, arguments))
+}
+
+// runScript sends a script as a step. Its error then comes inside a reply, and so cannot be taken for a node's.
+func (s *Session) runScript(ctx context.Context, step Step) (any, error) {
 	replies, err := s.Atomic(ctx, step)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,9 @@ import (
 	"github.com/quayside/tidemark/internal/model/resp"
 )
 
+// errIDTaken stands for a first result that cannot be this transaction's, such as the nil of one that was aborted.
+var errIDTaken = ErrInvalid.saying("another write or an aborted transaction has used this ONCE id, so nothing ran; use a new id")
+
 // Step is the words of one command in a transaction, such as Step{"INCR", "visits:ann"}.
 type Step []string
 
@@ -40,7 +43,10 @@ func (s *Session) MSetIfAbsent(ctx context.Context, values map[string]string) (b
 //
 // A command that fails as it runs has an *Error for its reply, and the others take effect all the same.
 func (s *Session) Atomic(ctx context.Context, steps ...Step) ([]any, error) {
-	replies, _, err := s.transact(ctx, []string{"ATOMIC"}, steps)
+	replies, ran, err := s.transact(ctx, []string{"ATOMIC"}, steps)
+	if err == nil && !ran {
+		err = errIDTaken
+	}
 	return replies, err
 }
 
@@ -68,6 +74,9 @@ func (s *Session) transact(ctx context.Context, words []string, steps []Step) (r
 	reply, err := s.writeRequest(ctx, request{level: Strong, words: words, inShard: key})
 	if err != nil || reply.Kind == resp.Nil {
 		return nil, false, err
+	}
+	if reply.Kind != resp.Array || len(reply.Elements) != len(steps) {
+		return nil, false, errIDTaken
 	}
 	replies, _ = asAny(reply).([]any)
 	return replies, true, nil

@@ -12,11 +12,21 @@ Python's exception went round the middleware, to a server that wrote a 500 of it
 It picks the rest at random: if overlapping responses all removed the same eight, pages of nine requests would still fill the jar.
 A request with over eight cookies has them merged before its handler runs. After an exception, Python's middleware sends the 500 if it has a token to carry.
 
-**What stays.** Over about 110 responses that all overlap, each with a different token, still leave more than nginx passes.
-They know nothing of each other, so a fixed set of names would have one overwrite another's token, and a user miss her own write.
-One name for each stretch of time would be safe only if its token covered all of that stretch, and reads would then wait for its end. A shorter life for cookies would lose tokens in a long cut.
-And the proxy refuses the request before any middleware can merge them.
+**Second fix.** Over about 110 overlapping responses, each with a different token, still left more than nginx passes. Now a process groups the requests that brought the same cookies, header, user agent and forwarded address.
+Past four tokens, a response sets the few that [cover](U3-tokens-without-bound.md) its group's, and removes the latest six that those replace. It removes only what it covers, so no order of arrival can lose a token.
+A cookie stays only if its response arrives after all six that remove it. So 150 responses leave at most a quarter as many cookies when they arrive nearly in order, whether their tokens rise, fall or are random.
 
-**Tests.** The shared cases `cookies` and `middleware` in `test/clients`.
+| option | verdict |
+| --- | --- |
+| A fixed set of names | A slow response would overwrite a newer token, and a user miss her own write |
+| One name for each stretch of time | It is safe only if its token covers all of that stretch, and reads would then wait for its end |
+| A shorter life for cookies | It would lose tokens in a long cut |
+| Remove only what the response's own token covers | A page that lists the newest things first would remove nothing |
+
+**What stays.** Processes know nothing of each other, and the proxy refuses the request before any middleware can merge its cookies. Each process can leave four.
+So over about 110 overlapping responses can still lock a user out if about 28 or more processes answer them, or if nearly all arrive in reverse.
+
+**Tests.** The shared cases `cookies`, `overlaps` and `middleware` in `test/clients`.
 
 **Cost.** One more round trip within the region, for a request that makes concurrent calls or brings over eight cookies. Sessions outside the middleware pay nothing.
+A process remembers up to 16,384 groups for 30 s. Visitors whom nothing tells apart can get each other's latest token, which only makes them wait for more.

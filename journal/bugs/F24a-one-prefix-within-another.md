@@ -13,7 +13,7 @@
 | End each prefix with a character that no token has | Users' present cookies would be lost |
 | Pass over all but tokens of today's length | A token may grow to 64 characters, and junk would stay in the jar |
 
-So a longer token must never have `Ag` at 52 characters from its end, or these clients would pass over its cookie.
+So a longer token must never have `Ag` to `Av` ([U1](U1-stranded-token-cleared.md)) at 52 characters from its end, or these clients would pass over its cookie.
 
 **Test.** The shared case `middleware` in `test/clients`.
 

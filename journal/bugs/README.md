@@ -453,3 +453,9 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [S21: Keys that expired in turn starved a script](S21-expiring-keys-starved-a-script.md)
 - [S22: `SCRIPT LOAD` from many connections stalled a node](S22-script-load-stalled-a-node.md)
 - [S23: A backlog of transactions was revealed in one entry](S23-backlog-of-bundles.md)
+- [U1: One middleware cleared another's stranded token](U1-stranded-token-cleared.md)
+- [U2: Some cookies were never set, or never came back](U2-cookies-that-never-came.md)
+- [U3: A session's tokens, and a response's cookies, had no bound](U3-tokens-without-bound.md)
+- [U4: The clients misreported what a script or a transaction had done](U4-script-outcomes-misread.md)
+- [U5: With full disks, the clients shed the deletions that nodes would take](U5-deletions-shed-with-writes.md)
+- [U6: A repeat of the manual's checkout emptied the buyer's new cart](U6-checkout-emptied-the-cart.md)

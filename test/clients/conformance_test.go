@@ -46,6 +46,12 @@ var scriptedCases = cases{
 	"partial site":    inEachInterface(keepsACookieForWhatIsSetAside),
 	"late-calls":      refusesCallsThatNoCookieCanCarry,
 	"cookies":         inEachInterface(keepsCookiesFew),
+	"burst":           boundsTheTokensOfABurstWithNoNode,
+	"overlaps":        inEachInterface(leavesFewCookiesAfterManyOverlappingResponses),
+	"relayed":         inEachInterface(boundsTheCookiesOfOneResponse),
+	"cookie options":  inEachInterface(setsOnlyCookiesThatABrowserKeeps),
+	"full disks":      shedsNoRemovalForOtherWrites,
+	"empty listing":   doesNotWaitAtTheEndOfAListing,
 	"silent check":    runsAHandlerThoughNoNodeMergesItsCookies,
 }
 
@@ -71,7 +77,7 @@ func TestEveryClientConforms(t *testing.T) {
 		runAtOnce(t, drivers, cases{
 			"logins": c.logins, "values": c.values, "conditions": c.conditions, "expiry": c.expiry, "hashes": c.hashes,
 			"sets": c.sets, "scans": c.scans, "threads": c.threads, "feeds": c.feeds, "transactions": c.transactions,
-			"scripts": c.scripts, "several keys": c.severalKeys,
+			"scripts": c.scripts, "several keys": c.severalKeys, "outcomes": c.outcomes,
 		})
 		inEach(t, pythons, "hosting", c.hosting)
 		t.Run("sessions", func(t *testing.T) { c.handsSessionsOn(t, drivers) })

@@ -42,6 +42,7 @@ func (c *cluster) threads(t *testing.T, d *driver) {
 	s.call(causal, "xRange", key, named(object{"first": "(" + entries[0].ID, "count": 2})).is(jsonOf(entries[1:3]))
 	s.call(causal, "xRevRange", key, named(object{"last": entries[2].ID, "count": 1})).is(jsonOf(entries[2:3]))
 	cursor := expectBatch(s.call(causal, "xFollow", key, "0", named(object{"count": 3})), entries[:3]...)
+	expectBatch(s.call(causal, "xFollow", key, "", named(object{})), entries...)
 	s.call(causal, "xDel", key, entries[1].ID).is("1")
 	s.call(causal, "xTrimMinId", key, entries[2].ID).is("1")
 	s.call(causal, "xTrimMaxLen", key, 1).is("1")

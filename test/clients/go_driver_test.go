@@ -77,11 +77,7 @@ func (d *goDriver) obey(o order) (any, error) {
 		now, err := on.(*client.Client).Time(context.Background())
 		return now.UnixMilli(), err
 	case "serve":
-		handler := on.(*client.Client).Middleware(http.HandlerFunc(respond), client.MiddlewareOptions{
-			HeaderOnly: o.Options.HeaderOnly, CookiePrefix: o.Options.CookiePrefix,
-			Domain: o.Options.Domain, Secure: o.Options.Secure,
-		})
-		return httptest.NewServer(handler).Listener.Addr().(*net.TCPAddr).Port, nil
+		return serve(on.(*client.Client), o.Options), nil
 	case "session":
 		return d.keep(o, on.(*client.Client).Session(o.Tokens...)), nil
 	case "token":
@@ -95,6 +91,15 @@ func (d *goDriver) obey(o order) (any, error) {
 		return nil, nil
 	}
 	panic(o.Verb)
+}
+
+// serve gives the port 0 if the middleware refuses its options.
+func serve(c *client.Client, given options) (port int) {
+	defer func() { _ = recover() }()
+	handler := c.Middleware(http.HandlerFunc(respond), client.MiddlewareOptions{
+		HeaderOnly: given.HeaderOnly, CookiePrefix: given.CookiePrefix, Domain: given.Domain, Secure: given.Secure,
+	})
+	return httptest.NewServer(handler).Listener.Addr().(*net.TCPAddr).Port
 }
 
 func milliseconds(count int) time.Duration { return time.Duration(count) * time.Millisecond }

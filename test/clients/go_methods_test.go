@@ -15,6 +15,9 @@ import (
 
 // invoke calls the Go method that an order names, and gives its results the shape that they have in TypeScript.
 func (d *goDriver) invoke(ctx context.Context, session *client.Session, level client.Level, o order) (any, error) {
+	if o.Method == "write" {
+		o.Method = "do"
+	}
 	method := methodNamed(session, strings.TrimSuffix(o.Method, "Ms"))
 	signature := method.Type()
 	arguments := []reflect.Value{reflect.ValueOf(ctx)}
@@ -113,6 +116,8 @@ func shape(value reflect.Value) any {
 		return object{"failed": failure.Class}
 	}
 	switch {
+	case value.Kind() == reflect.Interface && !value.IsNil():
+		return shape(value.Elem())
 	case value.Kind() == reflect.Slice:
 		elements := []any{}
 		for _, element := range value.Seq2() {

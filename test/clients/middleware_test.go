@@ -26,6 +26,7 @@ type site struct {
 	port int
 	// catches is false if a step's error leaves the site, so that the 500 is not its own.
 	catches bool
+	region  *region
 }
 
 func startSite(t *testing.T, d *driver, settings options) site {
@@ -58,7 +59,7 @@ func startSite(t *testing.T, d *driver, settings options) site {
 		}
 		return r.asUsual(q)
 	})
-	return site{t, valueOf[int](r.connect(t, d).with(order{Options: settings}).ask("serve")), d.extension != ".py"}
+	return site{t, valueOf[int](r.connect(t, d).with(order{Options: settings}).ask("serve")), d.extension != ".py", r}
 }
 
 const visitTimeout = time.Minute
@@ -193,6 +194,9 @@ func carriesTokensOverHTTP(t *testing.T, start func(options) site) {
 	// Another middleware's prefix may start with this one's, or be the start of it.
 	theirs := "Ag" + strings.Repeat("A", 50)
 	s.expect("set", "*1=1; *chat-"+theirs+"=1", "", "200 [11] +*11 -*1")
+	for _, marked := range []string{"Ao", "Ah", "Av"} { // as when a partial call has set it aside
+		s.expect("set", "*1=1; *chat-"+marked+theirs[2:]+"=1", "", "200 [11] +*11 -*1")
+	}
 	start(options{CookiePrefix: "tidemark-token-A"}).expect("get", "*A1=1; *"+theirs+"=1", "", "200 []")
 	s.expect("get", "*"+theirs+"=1", "", "500 [-] -*"+theirs)
 
@@ -204,7 +208,7 @@ func carriesTokensOverHTTP(t *testing.T, start func(options) site) {
 	s.expect("set", "*1=1; eu-2=1", "", "200 [12] +eu-12 -eu-2")
 	s.expect("get", "eu-junk=1", "", "500 [-] -eu-junk -eu-junk") // with the domain and without
 	for _, cookie := range s.visit("set", "eu-2=1", "").Cookies() {
-		guarded := cookie.Secure && cookie.HttpOnly && cookie.SameSite == http.SameSiteLaxMode
+		guarded := cookie.Secure && cookie.HttpOnly && cookie.SameSite == http.SameSiteNoneMode
 		if cookie.Name != "own" && !(guarded && cookie.Domain == "shop.test" && cookie.Path == "/") {
 			t.Errorf("a cookie is %v", cookie)
 		}

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// gives compares the replies of a transaction as text, since TypeScript gives an integer as its digits.
+// gives compares the replies of a transaction as text.
 func (r result) gives(want string) {
 	r.t.Helper()
 	if fmt.Sprint(valueOf[[]any](r)) != want {

@@ -14,6 +14,26 @@ import (
 // Users copy this checkout, so it is run as the page has it.
 func TestTheManualsCheckoutTakesStockOnceAndOnlyForAWholeOrder(t *testing.T) {
 	node := startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"]
+	program := strings.ReplaceAll(firstModellingExample(t, "python"), "127.0.0.1:7000", node)
+	if output, want := runBesideTheCheckout(t, "-c", program), "placed\nplaced\nsold out\n2\n"; output != want {
+		t.Errorf("the checkout printed %q, and the page says %q", output, want)
+	}
+}
+
+func TestTheManualsCheckoutSurvivesACrashAtEachStepAndLateRepeats(t *testing.T) {
+	nodes := startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses
+	program, err := filepath.Abs("checkout.py")
+	if err != nil {
+		t.Fatal(err)
+	}
+	output := runBesideTheCheckout(t, program, firstModellingExample(t, "python"), nodes["us-1"], nodes["eu-1"], nodes["ap-1"])
+	if output != "8 crashes\n" {
+		t.Errorf("the program printed %q", output)
+	}
+}
+
+// runBesideTheCheckout runs Python with the project's client, in a folder that has the page's script.
+func runBesideTheCheckout(t *testing.T, arguments ...string) string {
 	client, err := filepath.Abs("../../clients/python")
 	if err != nil {
 		t.Fatal(err)
@@ -23,15 +43,14 @@ func TestTheManualsCheckoutTakesStockOnceAndOnlyForAWholeOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-
-	program := strings.ReplaceAll(firstModellingExample(t, "python"), "127.0.0.1:7000", node)
-	python := exec.CommandContext(t.Context(), filepath.Join(client, ".venv/bin/python"), "-B", "-c", program)
+	python := exec.CommandContext(t.Context(), filepath.Join(client, ".venv/bin/python"), append([]string{"-B"}, arguments...)...)
 	python.Dir = folder
 	python.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(client, "src"))
 	output, err := python.CombinedOutput()
-	if want := "placed\nplaced\nsold out\n2\n"; err != nil || string(output) != want {
-		t.Errorf("the checkout printed %q, and the page says %q: %v", output, want, err)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
 	}
+	return string(output)
 }
 
 func firstModellingExample(t *testing.T, language string) string {

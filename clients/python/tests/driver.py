@@ -1,5 +1,6 @@
 """Carries out the orders of the conformance cases. test/clients/doc.go describes them."""
 
+import contextlib
 import dataclasses
 import json
 import math
@@ -53,7 +54,10 @@ def result_of(value: Any) -> Any:
     if isinstance(value, tidemark.TidemarkError):
         return {"failed": value.code}
     if isinstance(value, tidemark.Bounded):
+        assert bool(value) == value.changed
         return dataclasses.asdict(value)
+    if isinstance(value, tidemark.Reservation):
+        assert bool(value) == (value.reserved > 0)
     if hasattr(value, "_asdict"):
         return {name: result_of(each) for name, each in value._asdict().items()}
     return value
@@ -111,7 +115,9 @@ def obey(order: Order) -> Any:
         case "time":
             return round(on.time().timestamp() * 1000)
         case "serve":
-            return serve(on, order["options"])
+            with contextlib.suppress(ValueError):
+                return serve(on, order["options"])
+            return 0
         case "session":
             return keep(order, on.session(*order.get("tokens", [])))
         case "token":

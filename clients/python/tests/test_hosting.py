@@ -72,7 +72,7 @@ class HostingTest(unittest.TestCase):
         asyncio.run(tidemark.ASGIMiddleware(app, self.client)(scope, receive, record))
 
         self.assertEqual(tokens[0], earlier.token)
-        cookie = "tidemark-token-{}=1; Path=/; Max-Age={}; HttpOnly; SameSite=Lax; Secure"
+        cookie = "tidemark-token-{}=1; Path=/; Max-Age={}; HttpOnly; Secure; SameSite=None"
         expected = [
             ("own", "1"),
             ("tidemark-token", tokens[1]),

@@ -5,7 +5,7 @@ import type { Flow } from "./flow.js";
 import { jittered } from "./measures.js";
 import type { Node } from "./node.js";
 import type { Region } from "./region.js";
-import { STRONG_LANE, wordsToSend, type Reply, type Request } from "./request.js";
+import { STRONG_LANE, wordsToSend, type WireReply, type Request } from "./request.js";
 
 /** Bounds one call's attempts at any moment: one for each holder. */
 const MAX_IN_FLIGHT = 3;
@@ -50,7 +50,7 @@ export class Call {
     private readonly region: Region,
     private readonly flow: Flow,
     private readonly request: Request,
-    private readonly resolve: (reply: Reply) => void,
+    private readonly resolve: (reply: WireReply) => void,
     private readonly reject: (error: TidemarkError) => void,
   ) {
     this.deadline = Math.min(this.began + region.timeoutMs + (request.blockMs ?? 0), request.deadline ?? Infinity);
@@ -83,7 +83,7 @@ export class Call {
     return ageMs > this.deadline - this.began + LATE_LIMIT_MS;
   }
 
-  onReply(winner: Attempt, reply: Reply): void {
+  onReply(winner: Attempt, reply: WireReply): void {
     if (this.ended) return;
     if (this.request.level !== undefined && !(Array.isArray(reply) && reply.length === 2 && reply[1]?.length)) {
       this.onFailure(winner, new TidemarkError("UNAVAILABLE", "a reply came without a token"), true);

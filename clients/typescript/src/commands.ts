@@ -1,7 +1,7 @@
 import { Reads } from "./reads.js";
 import { asBoolean, asCount, asList, asScore, asScored, asText, scoreText, type Scored } from "./replies.js";
-import { owned, type Bytes, type Reply } from "./request.js";
-import { evaluate, transact, type Step, type StepReply, type Watch } from "./transactions.js";
+import { owned, type Bytes, type WireReply } from "./request.js";
+import { atomic, transact, writeRaw, type Reply, type Step, type StepReply, type Watch } from "./transactions.js";
 
 /** The fields of a hash, or of an entry of a stream. */
 export type Fields = Readonly<Record<string, Bytes>>;
@@ -16,8 +16,12 @@ function whole(milliseconds: number): string {
 
 /** The reads and writes of a session at one level. */
 export class Commands<Value extends Bytes = string> extends Reads<Value> {
-  /** Sends any write whose second word is a key. It gets a ONCE id, as every write does. */
+  /** Sends any write whose second word is a key, or a script as `eval` does. It gets a ONCE id, as every write does. */
   write(...words: Bytes[]): Promise<Reply> {
+    return writeRaw(this.sender, this.level, words);
+  }
+
+  protected send(...words: Bytes[]): Promise<WireReply> {
     return this.sender.write(this.level, words);
   }
 
@@ -28,27 +32,27 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
 
   /** Writes a value, replacing whatever the key held. */
   async set(key: Bytes, value: Bytes): Promise<void> {
-    await this.write("SET", key, value);
+    await this.send("SET", key, value);
   }
 
   /** Writes a value that expires. */
   async setFor(key: Bytes, value: Bytes, lifetimeMs: number): Promise<void> {
-    await this.write("SET", key, value, "PX", whole(lifetimeMs));
+    await this.send("SET", key, value, "PX", whole(lifetimeMs));
   }
 
   /** Writes a value that expires at a time, by the cluster's clocks. */
   async setUntil(key: Bytes, value: Bytes, deadline: Date): Promise<void> {
-    await this.write("SET", key, value, "PXAT", String(deadline.getTime()));
+    await this.send("SET", key, value, "PXAT", String(deadline.getTime()));
   }
 
   /** Writes a value, and leaves the key's deadline as it is. */
   async setKeepTtl(key: Bytes, value: Bytes): Promise<void> {
-    await this.write("SET", key, value, "KEEPTTL");
+    await this.send("SET", key, value, "KEEPTTL");
   }
 
   /** Tells whether the key existed. */
   async delete(key: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("DEL", key));
+    return asBoolean(await this.send("DEL", key));
   }
 
   /** Removes keys, each by itself, and tells how many existed. After UNKNOWN only some may be gone. */
@@ -58,26 +62,26 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
 
   /** Adds `change`, which may be negative, to a count and gives the result. */
   async incrBy<Given extends number | bigint>(key: Bytes, change: Given): Promise<Count<Given>> {
-    return asCount(await this.write("INCRBY", key, String(change)), change) as Count<Given>;
+    return asCount(await this.send("INCRBY", key, String(change)), change) as Count<Given>;
   }
 
   /** Gives a key of any type a lifetime, and tells whether it exists. One that is not positive deletes it. */
   async expire(key: Bytes, lifetimeMs: number): Promise<boolean> {
-    return asBoolean(await this.write("PEXPIRE", key, whole(lifetimeMs)));
+    return asBoolean(await this.send("PEXPIRE", key, whole(lifetimeMs)));
   }
 
   async expireAt(key: Bytes, deadline: Date): Promise<boolean> {
-    return asBoolean(await this.write("PEXPIREAT", key, String(deadline.getTime())));
+    return asBoolean(await this.send("PEXPIREAT", key, String(deadline.getTime())));
   }
 
   /** Removes a key's deadline, and tells whether it had one. */
   async persist(key: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("PERSIST", key));
+    return asBoolean(await this.send("PERSIST", key));
   }
 
   /** Reads a value, and gives it a new lifetime. */
   getAndExpire(key: Bytes, lifetimeMs: number): Promise<Value | null> {
-    return this.write("GETEX", key, "PX", whole(lifetimeMs)) as Promise<Value | null>;
+    return this.send("GETEX", key, "PX", whole(lifetimeMs)) as Promise<Value | null>;
   }
 
   /** Tells how many of the fields are new. */
@@ -90,7 +94,7 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
   }
 
   async hIncrBy<Given extends number | bigint>(key: Bytes, field: Bytes, change: Given): Promise<Count<Given>> {
-    return asCount(await this.write("HINCRBY", key, field, String(change)), change) as Count<Given>;
+    return asCount(await this.send("HINCRBY", key, field, String(change)), change) as Count<Given>;
   }
 
   /** Adds an entry to a stream, and gives its id. */
@@ -125,7 +129,7 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
   }
 
   async zIncrBy(key: Bytes, member: Bytes, change: number): Promise<number> {
-    return asScore(await this.write("ZINCRBY", key, scoreText(change), member));
+    return asScore(await this.send("ZINCRBY", key, scoreText(change), member));
   }
 
   zRem(key: Bytes, ...members: Bytes[]): Promise<number> {
@@ -141,8 +145,8 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
 /** Adds the conditional writes, which are strong only. Those that give a boolean tell whether they wrote. */
 export class StrongCommands<Value extends Bytes = string> extends Commands<Value> {
   /** Runs commands on keys of one slot as a transaction. It is retried as any write is, and takes effect once. */
-  async atomic(...steps: Step[]): Promise<StepReply[]> {
-    return (await transact(this.sender, steps)) ?? [];
+  atomic(...steps: Step[]): Promise<StepReply[]> {
+    return atomic(this.sender, steps);
   }
 
   /** Writes values of one slot, all at once. */
@@ -175,50 +179,50 @@ export class StrongCommands<Value extends Bytes = string> extends Commands<Value
    * If the script fails the error's code is SCRIPT, and its earlier writes stay.
    */
   eval(script: Bytes, keys: readonly Bytes[], ...args: Bytes[]): Promise<Reply> {
-    return evaluate(this.sender, script, keys, args);
+    return writeRaw(this.sender, this.level, ["EVAL", script, String(keys.length), ...keys, ...args]);
   }
 
   async setIfAbsent(key: Bytes, value: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("SET", key, value, "NX"));
+    return asBoolean(await this.send("SET", key, value, "NX"));
   }
 
   /** Takes a lock. Count the lifetime from before the call. */
   async setIfAbsentFor(key: Bytes, value: Bytes, lifetimeMs: number): Promise<boolean> {
-    return asBoolean(await this.write("SET", key, value, "NX", "PX", whole(lifetimeMs)));
+    return asBoolean(await this.send("SET", key, value, "NX", "PX", whole(lifetimeMs)));
   }
 
   async setIfPresent(key: Bytes, value: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("SET", key, value, "XX"));
+    return asBoolean(await this.send("SET", key, value, "XX"));
   }
 
   async compareAndSet(key: Bytes, old: Bytes, value: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("SET", key, value, "IFEQ", old));
+    return asBoolean(await this.send("SET", key, value, "IFEQ", old));
   }
 
   /** Extends a lock. */
   async compareAndSetFor(key: Bytes, old: Bytes, value: Bytes, lifetimeMs: number): Promise<boolean> {
-    return asBoolean(await this.write("SET", key, value, "IFEQ", old, "PX", whole(lifetimeMs)));
+    return asBoolean(await this.send("SET", key, value, "IFEQ", old, "PX", whole(lifetimeMs)));
   }
 
   async compareAndDelete(key: Bytes, old: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("DELIFEQ", key, old));
+    return asBoolean(await this.send("DELIFEQ", key, old));
   }
 
   /** Gives the value that it replaced. */
   getAndSet(key: Bytes, value: Bytes): Promise<Value | null> {
-    return this.write("SET", key, value, "GET") as Promise<Value | null>;
+    return this.send("SET", key, value, "GET") as Promise<Value | null>;
   }
 
   /** Only one caller gets the value. */
   getAndDelete(key: Bytes): Promise<Value | null> {
-    return this.write("GETDEL", key) as Promise<Value | null>;
+    return this.send("GETDEL", key) as Promise<Value | null>;
   }
 
   async hSetIfAbsent(key: Bytes, field: Bytes, value: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("HSETNX", key, field, value));
+    return asBoolean(await this.send("HSETNX", key, field, value));
   }
 
-  /** Adds `change` to a count unless the result would be below `lower` or above `upper`. */
+  /** Adds `change` to a count unless the result would be below `lower` or above `upper`. Test `changed` for that. */
   async incrWithin<Given extends number | bigint>(
     key: Bytes,
     change: Given,
@@ -228,7 +232,7 @@ export class StrongCommands<Value extends Bytes = string> extends Commands<Value
     const words = ["INCREX", key, "BYINT", String(change)];
     if (lower !== -Infinity) words.push("LBOUND", String(lower));
     if (upper !== Infinity) words.push("UBOUND", String(upper));
-    const [count, made] = asList(await this.write(...words));
+    const [count, made] = asList(await this.send(...words));
     return { count: asCount(count, change) as Count<Given>, changed: asBoolean(made) };
   }
 
@@ -242,18 +246,18 @@ export class StrongCommands<Value extends Bytes = string> extends Commands<Value
     n: Given,
     withinMs: number,
   ): Promise<{ left: Count<Given>; reserved: Count<Given> }> {
-    const [left, reserved] = asList(await this.write("RESERVE", key, id, String(n), "PX", whole(withinMs)));
+    const [left, reserved] = asList(await this.send("RESERVE", key, id, String(n), "PX", whole(withinMs)));
     return { left: asCount(left, n) as Count<Given>, reserved: asCount(reserved, n) as Count<Given> };
   }
 
   /** Keeps what an id has reserved. False if that is nothing, as after its time. It is safe to repeat for a day. */
   async confirm(key: Bytes, id: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("CONFIRM", key, id));
+    return asBoolean(await this.send("CONFIRM", key, id));
   }
 
   /** Gives back what an id has reserved and not confirmed, and tells whether there was any. */
   async release(key: Bytes, id: Bytes): Promise<boolean> {
-    return asBoolean(await this.write("RELEASE", key, id));
+    return asBoolean(await this.send("RELEASE", key, id));
   }
 
   /** Tells how much of a count has been reserved, and neither confirmed nor released. */
@@ -263,11 +267,11 @@ export class StrongCommands<Value extends Bytes = string> extends Commands<Value
 
   /** Removes and returns up to `count` members, lowest score first. No two calls get the same one. */
   async zPopMin(key: Bytes, count = 1): Promise<Scored<Value>[]> {
-    return asScored(await this.write("ZPOPMIN", key, String(count)));
+    return asScored(await this.send("ZPOPMIN", key, String(count)));
   }
 
   /** As `zPopMin`, from the other end. */
   async zPopMax(key: Bytes, count = 1): Promise<Scored<Value>[]> {
-    return asScored(await this.write("ZPOPMAX", key, String(count)));
+    return asScored(await this.send("ZPOPMAX", key, String(count)));
   }
 }

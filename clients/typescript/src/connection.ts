@@ -3,7 +3,7 @@ import type { ConnectionOptions } from "node:tls";
 import { Command, Redis } from "ioredis";
 import { LoggedOutError, parseError, removedUserError, TidemarkError } from "./errors.js";
 import type { Node } from "./node.js";
-import type { Bytes, Reply } from "./request.js";
+import type { Bytes, WireReply } from "./request.js";
 
 /** Allows for the four round trips of a secure login. A call meanwhile asks other nodes. */
 export const DIAL_TIMEOUT_MS = 3000;
@@ -25,7 +25,7 @@ const MAX_UNSENT_SIZE = 16 << 20;
 export interface Attempt {
   readonly call: {
     tooLate(): boolean;
-    onReply(attempt: Attempt, reply: Reply): void;
+    onReply(attempt: Attempt, reply: WireReply): void;
     /** `lost` means that the node may have got the request, but its answer will never come. */
     onFailure(attempt: Attempt, error: TidemarkError, lost: boolean): void;
   };
@@ -194,7 +194,7 @@ export class Connection {
     this.unanswered.push(attempt);
     this.redis.sendCommand(command);
     command.promise.then(
-      (reply: Reply) => {
+      (reply: WireReply) => {
         const awaited = this.settle(attempt);
         if (awaited) call.onReply(attempt, reply);
       },

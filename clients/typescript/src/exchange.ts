@@ -1,6 +1,6 @@
 import type { Client } from "./client.js";
 import type { Session } from "./session.js";
-import { joinTokens, MAX_MERGED, Tidier, wellFormed } from "./tokens.js";
+import { coverOf, joinTokens, MAX_MERGED, OVERFLOW, Tidier, wellFormed } from "./tokens.js";
 
 /** Carries a session in requests and responses, as `session.token` gives it. */
 export const TOKEN_HEADER = "tidemark-token";
@@ -11,6 +11,8 @@ export const PARTIAL_HEADER = "tidemark-partial";
 const COOKIE_SECONDS = 7 * 24 * 60 * 60;
 /** Keeps a response's headers well within the 4 KiB that nginx allows by default. */
 const MAX_REMOVALS = 8;
+/** How many cookies a response sets before it keeps only enough to cover them. */
+const MAX_SET = 8;
 /** Stands in a session for text that cannot be a token. No node accepts it. */
 const MALFORMED = "malformed";
 const PLAIN_VALUE = "1";
@@ -33,12 +35,27 @@ export interface MiddlewareOptions {
   secure?: boolean;
 }
 
+/** Throws if a browser would drop the cookies, which no later call could notice. */
+export function completed(options: MiddlewareOptions): MiddlewareOptions & { cookiePrefix: string } {
+  const { cookiePrefix = "tidemark-token-" } = options;
+  const domain = options.domain ?? "";
+  // Browsers drop a cookie with such a name unless it is Secure, and for "Host" also if it has a Domain.
+  const special = /^__(?:Secure|(Host))-/i.exec(cookiePrefix);
+  if (!/^[!-:<>-~]+$/.test(cookiePrefix) || !/^[\w.-]*$/.test(domain) || (special?.[1] && domain)) {
+    throw new TypeError(`no browser keeps a cookie with the prefix "${cookiePrefix}" and the domain "${domain}"`);
+  }
+  return { ...options, cookiePrefix, secure: options.secure === true || special !== null };
+}
+
 /** The session of one HTTP request, for a framework that does not take Connect's middleware. */
 export class Exchange {
   readonly session: Session;
   /** Set if a node must first merge or check the request's tokens. Await it before the handler runs. */
   readonly ready: Promise<void> | undefined;
+  private readonly options: MiddlewareOptions;
   private readonly prefix: string;
+  /** As in `Overlaps`. */
+  private readonly group: string;
   private readonly tidier = new Tidier();
   private readonly inCookies = new Set<string>();
   /** In cookies or the header. */
@@ -46,12 +63,16 @@ export class Exchange {
   /** By the check. They stay in the session, so that what depends on them fails. */
   private refused: string[] = [];
 
+  /** `caller` is whatever tells apart browsers that have the same cookies, such as their user agents and addresses. */
   constructor(
     client: Client,
-    headers: { cookie?: string | null; token?: string | null },
-    private readonly options: MiddlewareOptions = {},
+    headers: { cookie?: string | null; token?: string | null; caller?: string | null },
+    given: MiddlewareOptions = {},
   ) {
-    this.prefix = options.cookiePrefix ?? "tidemark-token-";
+    const options = completed(given);
+    this.options = options;
+    this.prefix = options.cookiePrefix;
+    this.group = [this.prefix, headers.cookie, headers.token, headers.caller].join("\n");
     const cookies = options.headerOnly ? [] : (headers.cookie ?? "").split(";");
     let relayed = false;
     for (const cookie of cookies) {
@@ -95,7 +116,7 @@ export class Exchange {
   }
 
   private tokenHeaders(alreadyNamed?: string | null): [name: string, value: string][] {
-    const { tokens, overflowed, rejected } = this.session.sender.past;
+    const { tokens, issued, overflowed, rejected } = this.session.sender.past;
     const named = tokensIn(alreadyNamed);
     const kept = tokens.filter((token) => this.brought.has(token)).length;
     const replaced = kept < this.brought.size && !overflowed;
@@ -108,29 +129,54 @@ export class Exchange {
     const nothingNew = unchanged && named.length === 0 && !rejected && refused.length === 0;
     if (nothingNew && tokens.every(known)) return [];
     const bad = [MALFORMED, ...(this.tidier.bad ?? refused)];
-    const good = new Set([...(overflowed ? this.inCookies : tokens), ...named].sort());
+    // If the handler caused an overflow and no call has failed for it, the user's next request must.
+    const held = overflowed ? [...this.inCookies, ...issued, ...(this.brought.has(OVERFLOW) ? [] : [OVERFLOW])] : tokens;
+    const good = new Set([...held, ...named].sort());
     for (const token of bad) good.delete(token);
     const inHeader = [...good].filter((token) => good.size <= MAX_MERGED || !this.inCookies.has(token));
-    const header: [string, string] = [TOKEN_HEADER, joinTokens(inHeader)];
+    const header: [string, string] = [TOKEN_HEADER, joinTokens(fewOf(inHeader, issued, MAX_MERGED))];
     if (this.options.headerOnly) return [header];
     // Each token is a cookie of its own, and a response removes only those that its request brought. With one cookie,
     // the slower of two requests would undo what the quicker had seen. A token that was brought is set again if it
     // has replaced others, since another response may have removed it meanwhile.
-    const cookies = [...good]
-      .filter((token) => replaced || !known(token) || named.includes(token))
-      .map((token) => this.cookie(token, this.options.domain, COOKIE_SECONDS, alreadyNamed ? RELAYED_VALUE : PLAIN_VALUE))
-      .concat(this.removals(good, bad));
+    const inService = new Set(named);
+    const wanted = [...good].filter((token) => replaced || !known(token) || inService.has(token));
+    const value = alreadyNamed ? RELAYED_VALUE : PLAIN_VALUE;
+    const relayed = named.filter((token) => !this.brought.has(token));
+    const { set, outdone } = this.share(fewOf(wanted, issued, MAX_SET), value, [issued, relayed]);
+    const cookies = set
+      .map((token) => this.cookie(token, this.options.domain, COOKIE_SECONDS, value))
+      .concat(this.removals(new Set([...good, ...set]), bad, outdone));
     return [header, ...cookies.map((cookie): [string, string] => ["set-cookie", cookie])];
   }
 
-  /** Has bad cookies first. The rest are picked at random, so that overlapping responses remove different ones. */
-  private removals(good: ReadonlySet<string>, bad: string[]): string[] {
+  /**
+   * Trades tokens with the responses that overlap this one. Those of nodes and those of services are kept apart,
+   * and any other may be forged, so it is set as it is.
+   */
+  private share(own: string[], value: string, sources: (readonly string[])[]): { set: string[]; outdone: string[] } {
+    const { overlaps } = this.session.sender.region;
+    const shares = sources.map((tokens, source) => {
+      const some = own.filter((token) => tokens.includes(token));
+      own = own.filter((token) => !some.includes(token));
+      return overlaps.join(`${source}${value}${this.group}`, some);
+    });
+    const set = [...new Set([...own, ...shares.flatMap((share) => share.set)])];
+    return { set, outdone: shares.flatMap((share) => share.outdone).filter((token) => !set.includes(token)) };
+  }
+
+  /**
+   * Has bad cookies first, and then those of overlapping responses.
+   * The rest are picked at random, so that overlapping responses remove different ones.
+   */
+  private removals(good: ReadonlySet<string>, bad: string[], outdone: string[]): string[] {
     const { domain } = this.options;
     const removals: string[] = [];
     for (const token of bad.filter((each) => this.inCookies.has(each))) {
       removals.push(this.cookie(token, domain, 0));
       if (domain) removals.push(this.cookie(token, undefined, 0)); // it may be from before that was set
     }
+    for (const token of outdone) removals.push(this.cookie(token, domain, 0));
     const rest = [...this.inCookies].filter((token) => !good.has(token) && !bad.includes(token));
     while (rest.length > 0 && removals.length < MAX_REMOVALS) {
       const [token] = rest.splice(Math.floor(Math.random() * rest.length), 1);
@@ -139,16 +185,32 @@ export class Exchange {
     return removals.slice(0, MAX_REMOVALS);
   }
 
+  /**
+   * It must come with a form that another site posts, as after a payment. A token grants no right, so that is safe.
+   * Browsers take SameSite=None only with Secure, and a cookie that says nothing is the nearest thing without it.
+   */
   private cookie(token: string, domain: string | undefined, seconds: number, value = PLAIN_VALUE): string {
     const scope = domain ? `; Domain=${domain}` : "";
-    const secure = this.options.secure ? "; Secure" : "";
-    return `${this.prefix}${token}=${value}; Path=/; Max-Age=${seconds}; HttpOnly; SameSite=Lax${scope}${secure}`;
+    const secure = this.options.secure ? "; Secure; SameSite=None" : "";
+    return `${this.prefix}${token}=${value}; Path=/; Max-Age=${seconds}; HttpOnly${scope}${secure}`;
   }
+}
+
+/**
+ * Covers some tokens if there are more than `most`, as when a handler has gathered them from many services.
+ * Any but the issued ones may be bad, so they never stand in for those. If too many cannot be read, the user's next
+ * request gets BADTOKEN, and does not go on without them.
+ */
+function fewOf(tokens: string[], issued: readonly string[], most: number): string[] {
+  if (tokens.length <= most) return tokens;
+  const { cover, unknown } = coverOf(tokens.filter((token) => !issued.includes(token)));
+  const few = [...tokens.filter((token) => issued.includes(token)), ...cover];
+  return [...few, ...(unknown.length > 0 && few.length + unknown.length > most ? [OVERFLOW] : unknown)].sort();
 }
 
 /** Whether a cookie is that of a middleware whose prefix starts with this one's, or is the start of it. */
 function endsInAnotherToken(name: string, afterPrefix: string): boolean {
-  const token = /.(Ag.{50})$/.exec(name)?.[1]; // of version 2
+  const token = /.(A[g-v].{50})$/.exec(name)?.[1]; // of version 2, with any marks
   return token !== undefined && token !== afterPrefix;
 }
 

@@ -64,9 +64,11 @@ function cursorsOf(position: string | undefined, shards: number): string[] {
 async function nextPage(sender: Sender, level: Level, shard: number, from: string, options: ChangesOptions) {
   const foreign = from === FOREIGN_CURSOR;
   const words = ["CHANGES", String(shard), foreign ? "0" : from, "MATCH", options.match ?? "*", "COUNT", "1000"];
+  // A listing's page hardly waits, so that the loop learns of its end though it has no keys.
+  const blockMs = foreign || from === "0" || from.startsWith("l") ? 1 : FOLLOW_BLOCK_MS;
   for (;;) {
     if (from.startsWith("f")) await sleep(GATHER_MS);
-    const reply = await outlast(() => sender.read(level, words, FOLLOW_BLOCK_MS, shard), options.onError);
+    const reply = await outlast(() => sender.read(level, words, blockMs, shard), options.onError);
     const [next, restarted, keys] = asList(reply);
     const page = { shard, cursor: asText(next), restarted: foreign || asBoolean(restarted), keys: asList(keys) };
     if (page.cursor !== from || page.restarted || page.keys.length > 0) return page;

@@ -8,6 +8,6 @@ export type { Choice, Ranked } from "./ranked.js";
 export type { Batch, FollowOptions, Range, Reads, ScanOptions, ScoreRange } from "./reads.js";
 export type { ClientOptions } from "./region.js";
 export type { Entry, Scored } from "./replies.js";
-export type { Bytes, Level, Reply } from "./request.js";
-export type { Step, StepReply, Watch } from "./transactions.js";
+export type { Bytes, Level } from "./request.js";
+export type { Reply, Step, StepReply, Watch } from "./transactions.js";
 export type { Session } from "./session.js";

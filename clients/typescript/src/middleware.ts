@@ -1,7 +1,7 @@
 import type { IncomingMessage, OutgoingHttpHeader, OutgoingHttpHeaders, ServerResponse } from "node:http";
 import { TLSSocket } from "node:tls";
 import type { Client } from "./client.js";
-import { Exchange, TOKEN_HEADER, type MiddlewareOptions } from "./exchange.js";
+import { completed, Exchange, TOKEN_HEADER, type MiddlewareOptions } from "./exchange.js";
 import type { Session } from "./session.js";
 
 const exchanges = new WeakMap<IncomingMessage, Exchange>();
@@ -32,11 +32,13 @@ export function streamingSessionOf(request: IncomingMessage): Session {
  * Middleware for Express, Connect or node:http. It gives each request a session that has seen the tokens in its cookies
  * and its header. If the session has moved on by the time that the response's body begins, the headers carry its new
  * token in both ways, and any that the handler has put in the header. After BADTOKEN they clear the bad tokens, so that
- * the user's next request works.
+ * the user's next request works. It throws if no cookie can have the options' prefix or domain.
  */
-export function middleware(client: Client, options: MiddlewareOptions = {}) {
+export function middleware(client: Client, given: MiddlewareOptions = {}) {
+  const options = completed(given);
   return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
-    const headers = { cookie: request.headers.cookie, token: request.headers[TOKEN_HEADER]?.toString() };
+    const { cookie, "user-agent": agent, "x-forwarded-for": address } = request.headers;
+    const headers = { cookie, token: request.headers[TOKEN_HEADER]?.toString(), caller: [agent, address].join("\n") };
     const secure = options.secure === true || request.socket instanceof TLSSocket;
     const exchange = new Exchange(client, headers, { ...options, secure });
     exchanges.set(request, exchange);

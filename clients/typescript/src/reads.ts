@@ -2,7 +2,7 @@ import { TidemarkError } from "./errors.js";
 import { changes, FOLLOW_BLOCK_MS, outlast, type Changes, type ChangesOptions } from "./feed.js";
 import { asBoolean, asEntries, asList, asPairs, asScore, asScored, asText, scoreText } from "./replies.js";
 import type { Entry, Scored } from "./replies.js";
-import { owned, type Bytes, type Level, type Reply } from "./request.js";
+import { owned, type Bytes, type Level, type WireReply } from "./request.js";
 import type { Sender } from "./sender.js";
 
 /** Picks entries of a stream. */
@@ -47,7 +47,7 @@ export class Reads<Value extends Bytes = string> {
     readonly level: Level,
   ) {}
 
-  private read(...words: Bytes[]): Promise<Reply> {
+  private read(...words: Bytes[]): Promise<WireReply> {
     return this.sender.read(this.level, words);
   }
 
@@ -148,7 +148,7 @@ export class Reads<Value extends Bytes = string> {
   /** Reads the entries of a stream that a cursor has not had, late ones too. It cannot be strong. */
   async xFollow(key: Bytes, cursor = "0", { count, blockMs = 0 }: FollowOptions = {}): Promise<Batch<Value>> {
     if (!(blockMs >= 0 && blockMs <= 60_000)) throw new TidemarkError("ERR", "blockMs must be from 0 to 60,000");
-    const words = ["XFOLLOW", key, cursor, ...countWords(count)];
+    const words = ["XFOLLOW", key, cursor || "0", ...countWords(count)];
     const [next, entries] = asList(await this.sender.read(this.level, words, blockMs));
     return { entries: asEntries(entries), cursor: asText(next) };
   }

@@ -5,8 +5,9 @@ import { Doubts } from "./doubts.js";
 import { abortedError, closedError, TidemarkError } from "./errors.js";
 import { Flow } from "./flow.js";
 import { Node } from "./node.js";
+import { Overlaps } from "./overlaps.js";
 import { asList } from "./replies.js";
-import { homesOf, laneOf, namesSeveralKeys, sizeClassOf, type Reply, type Request } from "./request.js";
+import { homesOf, laneOf, namesSeveralKeys, removes, sizeClassOf, type WireReply, type Request } from "./request.js";
 import { Routes } from "./routes.js";
 
 export interface ClientOptions {
@@ -44,6 +45,7 @@ function classOf(milliseconds: number | undefined): number {
 
 /** A client's knowledge of its region: its routes, flows and connections. */
 export class Region {
+  readonly overlaps = new Overlaps();
   readonly timeoutMs: number;
   readonly doubts = new Doubts();
   readonly calls = new Set<Call>();
@@ -85,7 +87,7 @@ export class Region {
   }
 
   /** Returns the first successful reply to a request. */
-  execute(request: Request): Promise<Reply> {
+  execute(request: Request): Promise<WireReply> {
     return new Promise((resolve, reject) => {
       if (this.closed) throw closedError();
       if (request.signal?.aborted) throw abortedError(request.signal);
@@ -113,7 +115,7 @@ export class Region {
     const shard = namesSeveralKeys(request) ? -2 : (request.shard ?? -1);
     const choice = request.choiceMs === undefined ? 0 : classOf(request.choiceMs) * 64 + classOf(request.freshMs);
     const size = sizeClassOf(request);
-    const key = (((shard * 4096 + choice) * 8 + lane.index) * 8 + homes) * 3 + size;
+    const key = ((((shard * 4096 + choice) * 8 + lane.index) * 8 + homes) * 3 + size) * 2 + Number(removes(request));
     let flow = this.flows.get(key);
     if (!flow) {
       flow = new Flow(lane, homes, size);

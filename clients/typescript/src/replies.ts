@@ -1,5 +1,5 @@
 import { TidemarkError } from "./errors.js";
-import type { Bytes, Reply } from "./request.js";
+import type { Bytes, WireReply } from "./request.js";
 
 /** One message of a stream. */
 export interface Entry<Value extends Bytes = string> {
@@ -13,23 +13,23 @@ export interface Scored<Value extends Bytes = string> {
   score: number;
 }
 
-export function asList(reply: Reply | undefined): Reply[] {
+export function asList(reply: WireReply | undefined): WireReply[] {
   return Array.isArray(reply) ? reply : [];
 }
 
-export function asText(reply: Reply | undefined): string {
+export function asText(reply: WireReply | undefined): string {
   if (typeof reply === "string") return reply;
   if (Buffer.isBuffer(reply)) return reply.toString();
   throw new TidemarkError("ERR", "the node's reply is malformed");
 }
 
 /** Reads both of Redis's ways to say yes: OK, and 1. */
-export function asBoolean(reply: Reply | undefined): boolean {
+export function asBoolean(reply: WireReply | undefined): boolean {
   return reply !== null && asText(reply) !== "0";
 }
 
 /** Gives a count in the type of the caller's argument, and never rounds it. */
-export function asCount(reply: Reply | undefined, like: number | bigint): number | bigint {
+export function asCount(reply: WireReply | undefined, like: number | bigint): number | bigint {
   const digits = asText(reply);
   if (typeof like === "bigint") return BigInt(digits);
   const count = Number(digits);
@@ -38,20 +38,20 @@ export function asCount(reply: Reply | undefined, like: number | bigint): number
 }
 
 /** Reads names and values. The result has no prototype, so that any name is only data. */
-export function asPairs(reply: Reply | undefined): Record<string, Reply> {
+export function asPairs(reply: WireReply | undefined): Record<string, WireReply> {
   const list = asList(reply);
-  const pairs = Object.create(null) as Record<string, Reply>;
+  const pairs = Object.create(null) as Record<string, WireReply>;
   for (let index = 0; index < list.length; index += 2) pairs[asText(list[index])] = list[index + 1] ?? null;
   return pairs;
 }
 
-export function asEntries<Value extends Bytes>(reply: Reply | undefined): Entry<Value>[] {
+export function asEntries<Value extends Bytes>(reply: WireReply | undefined): Entry<Value>[] {
   return asList(reply)
     .map(asList)
     .map(([id, fields]) => ({ id: asText(id), fields: asPairs(fields) as Record<string, Value> }));
 }
 
-export function asScore(reply: Reply | undefined): number {
+export function asScore(reply: WireReply | undefined): number {
   return Number(asText(reply).replace("inf", "Infinity"));
 }
 
@@ -59,7 +59,7 @@ export function scoreText(score: number | string): string {
   return String(score).replace("Infinity", "inf");
 }
 
-export function asScored<Value extends Bytes>(reply: Reply): Scored<Value>[] {
+export function asScored<Value extends Bytes>(reply: WireReply): Scored<Value>[] {
   const list = asList(reply);
   const members: Scored<Value>[] = [];
   for (let index = 0; index < list.length; index += 2) {

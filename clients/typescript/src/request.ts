@@ -6,7 +6,7 @@ export type Level = "strong" | "causal" | "eventual";
 /** A string stands for its UTF-8. */
 export type Bytes = string | Buffer;
 /** An integer comes as its decimal digits, since a number cannot hold them all. */
-export type Reply = Bytes | null | Reply[];
+export type WireReply = Bytes | null | WireReply[];
 
 /** A caller may reuse its buffer as soon as a method has returned, but attempts are written later. */
 export function owned<Word extends Bytes | undefined>(word: Word): Word {
@@ -82,6 +82,12 @@ export function sizeClassOf(request: Request): number {
 
 export function namesSeveralKeys(request: Request): boolean {
   return request.words.length > 2 && WITH_SEVERAL_KEYS.has(request.words[0]);
+}
+
+/** Whether a request is a weaker write that only removes. A node whose disk is full sheds other writes, and takes these. */
+export function removes({ once, level, words }: Request): boolean {
+  if (once === undefined || level === "strong") return false;
+  return /^(?:DEL|UNLINK|HDEL|SREM|ZREM|ZREMRANGEBYSCORE|XDEL|XTRIM)$/i.test(String(words[0]));
 }
 
 export function wordsToSend(request: Request, timeoutMs: number, blockMs: number): Bytes[] {

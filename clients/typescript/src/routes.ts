@@ -2,7 +2,7 @@ import type { Dialer } from "./connection.js";
 import { TidemarkError } from "./errors.js";
 import { Node } from "./node.js";
 import { asList, asPairs, asText } from "./replies.js";
-import type { Bytes, Reply } from "./request.js";
+import type { Bytes, WireReply } from "./request.js";
 
 const SLOTS = 16384;
 
@@ -35,7 +35,7 @@ export class Routes {
   private readonly lastSlots: number[] = [];
 
   /** Reads a reply to CLUSTER SHARDS, and keeps what is known of each node. */
-  constructor(shards: Reply[], known: Node[], dialer: Dialer) {
+  constructor(shards: WireReply[], known: Node[], dialer: Dialer) {
     const byAddress = new Map(known.map((node) => [node.address, node]));
     for (const entry of shards) {
       const shard = asPairs(entry);

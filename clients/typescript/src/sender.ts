@@ -2,7 +2,7 @@ import { newOnceId } from "./doubts.js";
 import { HeadersSentError, overtakenByHeaders, saysOtherUserSent, TidemarkError, type ErrorCode } from "./errors.js";
 import type { Region } from "./region.js";
 import { asList, asText } from "./replies.js";
-import { owned, type Bytes, type Level, type Reply, type Request } from "./request.js";
+import { owned, type Bytes, type Level, type WireReply, type Request } from "./request.js";
 import { joinTokens, MAX_HELD, MAX_MERGED, type Past, type Tidier } from "./tokens.js";
 
 /** The most that a call which has succeeded spends on merging its session's tokens. */
@@ -37,12 +37,12 @@ export class Sender {
   }
 
   /** `shard` is for a command whose second word is no key. It is null if any node will do. */
-  read(level: Level, words: Bytes[], blockMs?: number, shard?: number | null): Promise<Reply> {
+  read(level: Level, words: Bytes[], blockMs?: number, shard?: number | null): Promise<WireReply> {
     return this.send(level, words, undefined, blockMs, shard);
   }
 
   /** `key` is for a command whose second word is not its key. */
-  async write(level: Level, words: Bytes[], key?: Bytes): Promise<Reply> {
+  async write(level: Level, words: Bytes[], key?: Bytes): Promise<WireReply> {
     const { once, readOnly } = this.settings;
     if (readOnly) throw new TidemarkError("ERR", "a ranked read cannot write");
     try {
@@ -66,7 +66,7 @@ export class Sender {
     return new TidemarkError("UNKNOWN", detail, { once, cause: error });
   }
 
-  private async send(level: Level, words: Bytes[], once?: string, blockMs = 0, given?: number | null): Promise<Reply> {
+  private async send(level: Level, words: Bytes[], once?: string, blockMs = 0, given?: number | null): Promise<WireReply> {
     const { past, region } = this;
     const { binary, choiceMs, onLeftOut, signal } = this.settings;
     const key = checkWords(words);
@@ -156,20 +156,20 @@ export class Sender {
    * the call then fails, or tokens would pile up through a cut.
    */
   private async condense(deadline: number, most = MAX_MERGED): Promise<readonly string[]> {
-    const held = this.past.tokens;
-    let tokens = held;
+    let { tokens } = this.past;
     while (tokens.length > most) {
-      const merged = await this.merge(tokens.slice(0, MAX_HELD), deadline);
+      const some = tokens.slice(0, MAX_HELD);
+      const merged = await this.merge(some, deadline);
+      this.past.replace(some, merged);
       const rest = tokens.slice(MAX_HELD);
       tokens = [...new Set([...rest, ...merged])];
       if (rest.length === 0) break; // two are left if one was set aside, however few were asked for
     }
-    this.past.replace(held, tokens);
     return tokens;
   }
 
   /**
-   * Merges the tokens that many concurrent calls have left, so that they stay fit for a cookie. Calls share the work.
+   * Merges the tokens that a client cannot reduce by itself, such as those of a later form. Calls share the work.
    * If it fails, the session only stays long until its next call.
    */
   private async shorten(callDeadline: number): Promise<void> {

@@ -30,6 +30,7 @@ export class Session<Value extends Bytes = string> {
   /**
    * Exports the session, for a cookie or another service in any region. It is "-" at first and normally one token.
    * After `merge` or concurrent calls it is several joined by commas, until the next call succeeds.
+   * Concurrent calls leave at most six.
    */
   get token(): string {
     return joinTokens(this.sender.past.tokens);

@@ -7,7 +7,9 @@ const MAX_LENGTH = 64;
  * Takes the place of all the tokens of a session that has passed a bound. No node accepts it,
  * so neither the session nor its export can act on less than it was given.
  */
-const OVERFLOW = "overflow";
+export const OVERFLOW = "overflow";
+/** The most tokens that `coverOf` keeps. */
+const MAX_COVER = 6;
 
 export const EVERYWHERE = 0b111;
 
@@ -43,6 +45,29 @@ export function atHomeIn(joined: string): number {
   return regions;
 }
 
+/**
+ * Picks a few of some tokens that together name all that they name. A merge takes the latest timestamp of each region,
+ * so only the tokens that have those matter. As in a merge, those that were set aside are kept apart. Of two with the
+ * same timestamps it picks the later in the list. It checks no signature, so a forged token can displace a real one.
+ */
+export function coverOf(tokens: readonly string[]): { cover: string[]; unknown: string[] } {
+  const best = new Map<number, { token: string; rank: string }>();
+  const unknown: string[] = [];
+  for (const token of tokens) {
+    if (token.length !== 52 || decoded.write(token, "base64url") !== decoded.length || decoded[0] !== 2) {
+      unknown.push(token);
+      continue;
+    }
+    const times = decoded.toString("hex", 2, 26);
+    const aside = decoded.readUInt8(1) & 0x80;
+    for (let region = 0; region < 3; region++) {
+      const rank = times.slice(16 * region, 16 * region + 16) + times;
+      if (rank >= (best.get(aside + region)?.rank ?? "")) best.set(aside + region, { token, rank });
+    }
+  }
+  return { cover: [...new Set(Array.from(best.values(), ({ token }) => token))], unknown };
+}
+
 /** Keeps an HTTP request's session ready for its response, which cannot wait for a node. */
 export class Tidier {
   underWay = 0;
@@ -69,6 +94,11 @@ export class Tidier {
 export class Past {
   /** Distinct. The array is replaced and never changed, so a call can keep the one that it sent. */
   tokens: readonly string[] = [];
+  /**
+   * Those of the tokens that nodes gave this session, oldest first. Only they are sure to be good, and so can stand in
+   * for each other. They outlast an overflow.
+   */
+  issued: readonly string[] = [];
   /** Whether a call has failed with BADTOKEN. */
   rejected = false;
   /** Set while a node is merging the tokens that concurrent calls have left. */
@@ -97,13 +127,24 @@ export class Past {
     this.tokens = [...held];
   }
 
-  /** Swaps some tokens for others that include them. Any that came meanwhile stay. */
+  /**
+   * Swaps some tokens for those that a node gave for them. Any that came meanwhile stay, unless others cover them.
+   * That takes no node, so it holds however a call ends.
+   */
   replace(sent: readonly string[], received: readonly string[]): void {
     if (this.tokens === sent) {
-      this.tokens = received;
+      this.tokens = this.issued = received;
     } else {
       const replaced = new Set(sent.concat(received));
       this.tokens = this.tokens.filter((token) => !replaced.has(token)).concat(received);
+      this.issued = this.issued.filter((token) => !replaced.has(token)).concat(received);
+    }
+    if (this.issued.length > MAX_COVER) {
+      const { issued } = this;
+      const { cover, unknown } = coverOf(issued);
+      const spare = issued.filter((token) => !cover.includes(token) && !unknown.includes(token));
+      this.tokens = this.tokens.filter((token) => !spare.includes(token));
+      this.issued = cover;
     }
     this.given = Math.min(this.given, this.tokens.length);
   }

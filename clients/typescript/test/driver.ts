@@ -128,7 +128,7 @@ async function obey(order: Order): Promise<unknown> {
     case "time":
       return (await (on as Client).time()).getTime();
     case "serve":
-      return serve(on as Client, order.options);
+      return serve(on as Client, order.options).catch(() => 0);
     case "session":
       return keep(order, (on as Client).session(...(order.tokens ?? [])));
     case "token":

@@ -77,7 +77,8 @@ func protocolError(format string, arguments ...any) error {
 
 const (
 	readerBufferBytes = 64 << 10 // also the longest line
-	maxReplyDepth     = 16
+	// maxReplyDepth is well over the 32 tables that a script may nest, and the arrays that a transaction and a token add.
+	maxReplyDepth = 64
 	// A length is only a claim, so no more than this is set aside before it proves true.
 	trustedBytes    = 64 << 10
 	trustedElements = 128

@@ -3,17 +3,22 @@ from datetime import datetime
 from itertools import chain
 from typing import Any
 
-from ._errors import ScriptError, TidemarkError, parse_error
 from ._reads import Reads
 from ._replies import Bounded, Reservation, Scored, Value, Watch, decode
 from ._request import Word, milliseconds
+from ._transactions import atomic, run_script, runs_script, transact
 
 
 class Commands(Reads[Value]):
     """The reads and writes of a session at one level."""
 
     def write(self, *words: Word) -> Any:
-        """Sends any write whose second word is a key. The reply is None, bytes, an int, or a list of those."""
+        """Sends any write whose second word is a key. The reply is None, bytes, an int, or a list of those.
+
+        At the strong level it also takes a script, which raises ScriptError if it fails.
+        """
+        if self.level == "strong" and runs_script(words):
+            return run_script(self._sender, words, bytes)
         return self._sender.write(self.level, words)
 
     def set(self, key: Word, value: Word) -> None:
@@ -104,13 +109,6 @@ class Commands(Reads[Value]):
         return int(self.write("ZREMRANGEBYSCORE", key, str(min), str(max)))
 
 
-def _first_key(step: Sequence[Word]) -> Sequence[Word]:
-    """Gives the first key that a step names, if any. A transaction is routed by that."""
-    if len(step) > 2 and step[0][:4].upper() in ("EVAL", b"EVAL"):
-        return () if step[2] in ("0", b"0") else step[3:4]
-    return step[1:2]
-
-
 class StrongCommands(Commands[Value]):
     """Adds the conditional writes, which are strong only. Those that give a bool tell whether they wrote."""
 
@@ -120,7 +118,7 @@ class StrongCommands(Commands[Value]):
         Each step is a command's words. One that fails as it runs has a TidemarkError for its reply,
         and the others take effect all the same.
         """
-        return self._transact(["ATOMIC"], steps) or []
+        return atomic(self._sender, steps, self._convert)
 
     def watch(self, key: Word, *others: Word) -> Watch:
         """Begins to watch keys of one slot. Read them afterwards, in this session, at the causal or strong level."""
@@ -138,7 +136,7 @@ class StrongCommands(Commands[Value]):
         words: list[Word] = ["ATOMIC"]
         for key, state in zip(watch.keys, watch.states, strict=True):
             words += ("WATCHED", key, state)
-        return self._transact(words, steps)
+        return transact(self._sender, words, steps, self._convert)
 
     def mset(self, values: Mapping[str, Word]) -> None:
         """Writes values of one slot, all at once."""
@@ -155,25 +153,7 @@ class StrongCommands(Commands[Value]):
         """
         if isinstance(keys, str | bytes):
             raise TypeError("keys must be a list")
-        # As a step, the script's error comes inside a reply, and so cannot be taken for a node's.
-        (reply,) = self.atomic(["EVAL", script, str(len(keys)), *keys, *arguments])
-        if isinstance(reply, TidemarkError):
-            raise ScriptError(str(reply).strip())
-        return reply
-
-    def _transact(self, words: list[Word], steps: Sequence[Sequence[Word]]) -> list[Any] | None:
-        for step in steps:
-            words += (str(len(step)), *step)
-        key = next((key for step in steps for key in _first_key(step)), None)
-        replies = self._sender.write(self.level, words, key)
-        return None if replies is None else list(map(self._step_reply, replies))
-
-    def _step_reply(self, reply: Any) -> Any:
-        if isinstance(reply, Exception):
-            return parse_error(str(reply))
-        if isinstance(reply, list):
-            return list(map(self._step_reply, reply))
-        return self._convert(reply) if isinstance(reply, bytes) else reply
+        return run_script(self._sender, ["EVAL", script, str(len(keys)), *keys, *arguments], self._convert)
 
     def set_if_absent(self, key: Word, value: Word) -> bool:
         return bool(self.write("SET", key, value, "NX"))

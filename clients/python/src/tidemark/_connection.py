@@ -1,4 +1,5 @@
 import contextlib
+import importlib
 import re
 import select
 import socket
@@ -10,7 +11,6 @@ from collections.abc import Callable
 from typing import Any
 
 import redis
-from redis.connection import DefaultParser
 
 from ._errors import UnavailableError, WrongPasswordError, closed_error, parse_error, removed_user_error
 from ._replies import encode
@@ -18,7 +18,21 @@ from ._request import Word, pack
 from ._stream import SOCKET_TIMEOUT, Stream
 
 
-class _Parser(DefaultParser):  # type: ignore[misc, valid-type]  # which class that is depends on hiredis
+def _able_parser() -> Any:
+    """Old releases of hiredis stop at a depth of 7, and a script may nest 32 tables."""
+    library: Any = redis.connection
+    with contextlib.suppress(ImportError):
+        hiredis = importlib.import_module("hiredis")
+        reader = hiredis.Reader()
+        reader.feed(b"*1\r\n" * 40 + b":1\r\n")
+        try:
+            reader.gets()
+        except hiredis.ProtocolError:
+            return getattr(library, "PythonParser", library.DefaultParser)  # later libraries ask for a later hiredis
+    return library.DefaultParser
+
+
+class _Parser(_able_parser()):  # type: ignore[misc]  # which class that is depends on hiredis
     def parse_error(self, response: str) -> redis.ResponseError:
         """The library would drop the first word of some errors, and take others for a broken connection."""
         return redis.ResponseError(response)

@@ -102,7 +102,9 @@ class _Readers:
             time.sleep(_GATHER)
         foreign = cursor == _FOREIGN_CURSOR
         words = ["CHANGES", str(shard), "0" if foreign else cursor, "MATCH", self._match, "COUNT", "1000"]
-        after, restarted, keys = self._sender.send(self._level, words, block=FOLLOW_BLOCK, shard=shard)
+        # A listing's page hardly waits, so that the loop learns of its end though it has no keys.
+        block = 0.001 if foreign or cursor == "0" or cursor.startswith("l") else FOLLOW_BLOCK
+        after, restarted, keys = self._sender.send(self._level, words, block=block, shard=shard)
         return _Page(shard, decode(after), foreign or restarted == 1, keys)
 
 

@@ -102,7 +102,8 @@ class Reads(Generic[Value]):
         """
         if not 0 <= block <= 60:
             raise InvalidError("block must be from 0 to 60 seconds")
-        after, entries = self._sender.send(self.level, ["XFOLLOW", key, cursor, *_count_words(count)], block=block)
+        words = ["XFOLLOW", key, cursor or "0", *_count_words(count)]
+        after, entries = self._sender.send(self.level, words, block=block)
         return Batch(self._entries(entries), decode(after))
 
     def follow(self, key: Word, cursor: str = "0", *, on_error: OnError = None) -> Iterator[Batch[Value]]:

@@ -13,6 +13,7 @@ from ._errors import TidemarkError, closed_error
 from ._flow import Flow
 from ._measures import RANDOM
 from ._node import Node
+from ._overlaps import Overlaps
 from ._request import Request
 from ._routes import Routes
 
@@ -28,6 +29,7 @@ class Region:
     def __init__(self, addresses: list[tuple[str, int]], timeout: float, dialer: Dialer) -> None:
         self.timeout = timeout
         self.dialer = dialer
+        self.overlaps = Overlaps()
         self.doubts = Doubts()
         self._addresses = addresses
         self._shards: Any = []  # the latest reply to CLUSTER SHARDS

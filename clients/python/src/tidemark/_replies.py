@@ -28,17 +28,23 @@ class Scored(NamedTuple, Generic[Value]):
 
 @dataclass(frozen=True)
 class Bounded:
-    """A count after an increment within bounds."""
+    """A count after an increment within bounds. It is false if the increment was refused."""
 
     count: int
     changed: bool
 
+    def __bool__(self) -> bool:
+        return self.changed
+
 
 class Reservation(NamedTuple):
-    """What is still for sale, and how many an id has: none if there were too few."""
+    """What is still for sale, and how many an id has: none if there were too few, and it is then false."""
 
     left: int
     reserved: int
+
+    def __bool__(self) -> bool:
+        return self.reserved > 0
 
 
 class Watch(NamedTuple):

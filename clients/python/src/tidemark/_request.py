@@ -31,6 +31,8 @@ _FRESH_LANE = Lane(0.4, 1.0, 1)
 _BLOCK_LANE = Lane(0.25, 1.0, 1)
 
 _WITH_SEVERAL_KEYS = {b"MGET", b"DEL", b"EXISTS"}
+# A node whose disk is full sheds other writes, and takes these.
+_REMOVALS = {b"DEL", b"UNLINK", b"HDEL", b"SREM", b"ZREM", b"ZREMRANGEBYSCORE", b"XDEL", b"XTRIM"}
 
 
 @dataclass(slots=True)
@@ -66,7 +68,7 @@ class Request:
         weight = 128 * len(self.words) + sum(map(len, self.words))
         return (weight >= 16 << 10) + (weight >= 256 << 10)
 
-    def flow_key(self) -> tuple[Lane, int, int | None, int, tuple[int, int] | None]:
+    def flow_key(self) -> tuple[Lane, int, int | None, int, tuple[int, int] | None, bool]:
         """Lengths of time count only by their magnitude, so that the number of flows is bounded."""
         name = self.words[0]
         shard = -1 if name in _WITH_SEVERAL_KEYS and len(self.words) > 2 else self.shard
@@ -74,7 +76,9 @@ class Request:
         choice = None
         if self.choice_time is not None:
             choice = (int(self.choice_time * 1000).bit_length(), (self.fresh_ms or 0).bit_length())
-        return self.lane(), self.size(), shard, EVERYWHERE if never_waits else at_home_in(self.token), choice
+        homes = EVERYWHERE if never_waits else at_home_in(self.token)
+        removes = self.level != "strong" and name.upper() in _REMOVALS
+        return self.lane(), self.size(), shard, homes, choice, removes
 
     def packed(self, timeout: float, block: float) -> bytes:
         if self.level is None:

@@ -193,7 +193,7 @@ class Sender:
         return tokens
 
     def _shorten(self, deadline: float) -> None:
-        """Merges the tokens that many concurrent calls have left, so that they stay fit for a cookie.
+        """Merges the tokens that a client cannot reduce by itself, such as those of a later form.
 
         Calls take turns, and most find it done. If it fails, the session only stays long until its next call.
         """

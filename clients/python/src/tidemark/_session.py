@@ -42,7 +42,7 @@ class Session(Generic[Value]):
         """Exports the session, for a cookie or another service in any region.
 
         It is "-" at first and normally one token. After merge or concurrent calls
-        it is several joined by commas, until the next call succeeds.
+        it is several joined by commas, until the next call succeeds. Concurrent calls leave at most six.
         """
         return ",".join(sorted(self._sender.past.tokens)) or "-"
 

@@ -3,6 +3,7 @@ import functools
 import re
 import struct
 import threading
+from collections.abc import Iterable
 
 MAX_MERGED = 16  # in one request
 # Tokens come from cookies and other untrusted places, so their number and length are bounded.
@@ -11,12 +12,15 @@ _MAX_LENGTH = 64
 # This takes the place of all the tokens of a session that has passed a bound. No node accepts it,
 # so neither the session nor its export can act on less than it was given.
 OVERFLOW = "overflow"
+_MAX_COVER = 6  # the most tokens that cover_of keeps
 
 EVERYWHERE = 0b111
 
 _WELL_FORMED = re.compile(r"[A-Za-z0-9_-]{1,64}")
 # A token of version 2 has its version, a bit for each region that holds all of it, a timestamp for each, and a MAC.
 _BODY = struct.Struct(">BBQQQ")
+VERSION_2 = r"A[g-v][A-Za-z0-9_-]{50}"  # with any marks
+_OF_VERSION_2 = re.compile(VERSION_2)
 
 
 def well_formed(token: str) -> bool:
@@ -39,6 +43,26 @@ def at_home_in(joined: str) -> int:
         if version == 2 and writers:
             regions &= complete | (writers if writers.bit_count() == 1 else 0)
     return regions
+
+
+def cover_of(tokens: Iterable[str]) -> tuple[set[str], set[str]]:
+    """Picks a few of some tokens that together name all that they name, and gives apart those of an unknown form.
+
+    A merge takes the latest timestamp of each region, so only the tokens that have those matter. As in a merge, those
+    that were set aside are kept apart. Of two with the same timestamps it picks the later in the list.
+    It checks no signature, so a forged token can take the place of a real one.
+    """
+    best: dict[tuple[int, int], tuple[list[int], int, str]] = {}
+    unknown = set()
+    for place, token in enumerate(tokens):
+        if not _OF_VERSION_2.fullmatch(token):
+            unknown.add(token)
+            continue
+        _, marks, *times = _BODY.unpack_from(base64.urlsafe_b64decode(token))
+        for region, timestamp in enumerate(times):
+            pile, entry = (marks & 0x80, region), ([timestamp, *times], place, token)
+            best[pile] = max(best.get(pile, entry), entry)
+    return {token for _, _, token in best.values()}, unknown
 
 
 class Tidier:
@@ -73,6 +97,9 @@ class Past:
 
     def __init__(self) -> None:
         self.tokens: frozenset[str] = frozenset()
+        # Those of the tokens that nodes gave this session, oldest first. Only they are sure to be good, and so can
+        # stand in for each other. They outlast an overflow.
+        self._issued: list[str] = []
         self.rejected = False  # a call has failed with BADTOKEN
         self.tidier: Tidier | None = None  # set if the session is an HTTP request's
         self.shortening = threading.Lock()
@@ -95,7 +122,25 @@ class Past:
             self.tokens = frozenset(held)
 
     def replace(self, sent: frozenset[str], received: str) -> None:
-        """Swaps some tokens for joined ones that include them. Any that came meanwhile stay."""
+        """Swaps some tokens for joined ones that include them. Any that came meanwhile stay, unless others cover them.
+
+        That takes no node, so it holds however a call ends.
+        """
+        fresh = received.split(",")
         with self._lock:
-            self.tokens = (self.tokens - sent).union(received.split(","))
-            self._given = min(self._given, len(self.tokens))
+            tokens = (self.tokens - sent).union(fresh)
+            issued = [token for token in self._issued if token not in sent and token not in fresh] + fresh
+            if len(issued) > _MAX_COVER:
+                cover, unknown = cover_of(issued)
+                tokens -= set(issued) - cover - unknown
+                issued = list(cover)
+            # In this order, a signal's exception cannot leave a token in _issued that the session lacks.
+            self._issued = []
+            self.tokens = tokens
+            self._issued = issued
+            self._given = min(self._given, len(tokens))
+
+    def tokens_with_issued(self) -> tuple[frozenset[str], frozenset[str]]:
+        """Gives both as they were at one moment."""
+        with self._lock:
+            return self.tokens, frozenset(self._issued)

@@ -1,0 +1,21 @@
+# U3: A session's tokens, and a response's cookies, had no bound
+
+**Found by** an independent test of the clients, on real processes.
+
+**How it showed.** A page read 150 listings at once and stopped at the first that was missing. Its response set 150 cookies. And 8,000 writes at once left a TypeScript session with over 3,000 tokens, which got `BADTOKEN` elsewhere.
+
+**Cause.** Each concurrent reply added a token, and only a node could merge them. The response could leave before that merge, a cancelled context stopped it, and it gave up after a second.
+
+**Fix.** A merge takes the latest timestamp of each region, and clients can read those. So of any number of tokens, three name all that the rest do, and three more do so for the set-aside ones.
+A session drops the others as replies arrive, with no node. It does that only among tokens that nodes gave it, since a forged one could displace a good one.
+A response does the same, separately, to the tokens that its handler gathered, if there are over eight. If those are too many and cannot be read, or the handler overflowed its session,
+it sets the cookie `overflow`, so that the next request fails once. An overflow used to drop even the request's own writes in silence.
+
+| option | verdict |
+| --- | --- |
+| Merge under a context that cannot be cancelled, and for longer | The bound would still need a node, and Node.js cannot make a response wait |
+| Drop a token only if one other covers it | With three regions, any number of tokens can each be ahead of the others somewhere |
+
+**Tests.** The shared cases `burst` and `relayed` in `test/clients`.
+
+**Cost.** Nothing is decoded until a session has seven tokens. The node's merge stays, for tokens from outside and those of a later form.

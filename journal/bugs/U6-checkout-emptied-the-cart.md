@@ -1,0 +1,17 @@
+# U6: A repeat of the manual's checkout emptied the buyer's new cart
+
+**Found by** an independent test of the clients, on real processes.
+
+**How it showed.** She bought a mug, and added three more. The old form was sent again, and the three were gone. The order's date in her history moved too.
+
+**Cause.** The recipe deleted the items' fields after every `placed`, and took the items and the time from the repeat.
+
+**Fix.** A second script subtracts the order's quantities from the cart once, and records that in the cart's slot. The steps after the order use the details that the first attempt stored.
+Skipping those steps in a repeat would leave them undone after a crash. A field for each unit, as in the example shop, needs no script, but would not work on carts that follow the manual.
+
+**Also mended,** from the same report. An empty cursor is a stream's start in every client. A listing of the change feed no longer waits 5 s on a page with no keys.
+The manual now covers raw commands, following in a handler, the login on `dev`, and eventual reads' tokens.
+
+**Tests.** `TestTheManualsCheckoutSurvivesACrashAtEachStepAndLateRepeats`, and the shared cases `threads` and `empty listing`.
+
+**Cost.** A second round trip between regions in the recipe, and a small key for each order.
