@@ -24,4 +24,20 @@ The cutting is done in the server before a request starts, so the core sees only
 **A wrong first guess.** The first design ended the cutting when the region was heard again. A user who had been served all through the cut would then have
 been refused for as long as the backlog took. So it lasts until the frontier is within a second of that region.
 
-**Left open.** A shard that has stopped in a region which is still heard also strands writes. Those tokens wait and get `BEHIND` as before.
+**Left open.** A shard that has stopped in a region of which most machines are heard also strands writes. Those tokens wait and get `BEHIND` as before.
+
+## Cutting to what the region has confirmed
+
+Cutting to the node's own frontier [took reads backward](bugs/V10-partial-read-went-backward.md), and the rule of one second [left out new writes](bugs/V11-partial-skipped-a-new-write.md).
+The cut must include all that the client has seen here, and her token no longer says how much that is. These were weighed by reasoning.
+
+| option | |
+| --- | --- |
+| Confirm only the key's shard. | A write would not depend on what she had read from other shards, so a third region could show it first. |
+| Ask the aggregators for their frontier. | The one that knew most may be dead, and it takes a new message. |
+| Trust the node's frontier once it has stood still for a while. | That is just what a laggard sees after a heal. |
+| Take the least that any one shard has received. | It is a safe bound, but the frontier may never reach it. |
+| **Ask every shard what it has shown, with a bare read.** | Chosen. Whatever a client has seen, some shard's log has applied. It needs no new message. |
+
+A shard that has had no leader for longer than a failover is left out of the survey, or one stopped shard would end `PARTIAL` for all keys. That rests on time: news of the frontier that it
+last used must have reached the asking node within those 750 ms, while the other shards were answering that node.

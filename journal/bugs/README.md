@@ -16,6 +16,11 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [L1v: A map from before a move does without the machine that the shard had moved to](L1v-earlier-map.md)
 - [L35: A copy from an outdated region brings back a spent tally](L35-spent-tally-in-a-copy.md)
 - [F0: A span repeated a write whose tombstone had been collected](F0-span-repeats-a-deleted-write.md)
+- [V10: A `PARTIAL` read went backward within one region](V10-partial-read-went-backward.md)
+- [V11: `PARTIAL` left out writes that were made after the heal](V11-partial-skipped-a-new-write.md)
+- [V12: `PARTIAL` stopped working when one machine of a lost region booted](V12-partial-ended-with-one-boot.md)
+- [V13: A node that held no shard ignored `PARTIAL`](V13-partial-with-no-shard.md)
+- [V14: An eventual read waited for its token behind a `WATCH`, and `TIME` joined a partial pair](V14-level-rewritten-in-several-places.md)
 - [F22: A replica that was behind looked ahead without a budget](F22-look-ahead-without-a-budget.md)
 - [F53: A blocked follower was refused a cursor that was still good](F53-blocked-follower-refused.md)
 - [T: The simulator panicked when one fault crashed a machine that another waited for](T-simulator-waited-for-a-crashed-disk.md)

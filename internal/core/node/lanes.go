@@ -7,9 +7,9 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/directory"
+	"github.com/quayside/tidemark/internal/core/frontier"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
-	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
@@ -41,7 +41,7 @@ type shared struct {
 	// confirmFor is the latest ticket for which every shard should have a confirmation, by confirmBy.
 	confirmFor, confirmBy atomic.Uint64
 
-	reach atomic.Pointer[hlc.Vector]
+	reach atomic.Pointer[frontier.Reach]
 	// floods counts the signs that the node is offered more than it can do.
 	floods atomic.Uint64
 	// shedding has a bit for each lane that has just refused weaker requests for their number.

@@ -267,6 +267,8 @@ func (n *Node) takeParcels() {
 
 func (n *Node) deliver(from topology.NodeID, address peers.Address, body []byte) error {
 	switch {
+	case address.Channel == peers.Frontier && address.Shard == absenceAddress:
+		return n.receiveAbsences(body)
 	case address.Channel == peers.Frontier:
 		defer n.exchangeNews()
 		return n.Frontier.Receive(from, body)

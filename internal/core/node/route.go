@@ -110,7 +110,7 @@ func (n *Node) awaitArrival(c *replica.Call, next func()) {
 	n.Counters["tokens that waited for the frontier"]++
 	c.Timeline.Enter(timeline.Token, n.Clock.Elapsed())
 	n.arrivals.Await(&c.Call, func() *command.Error {
-		if !n.Frontier.Await(c.Past.Vector) && !n.absences.strands(c.Past.Vector) {
+		if !n.Frontier.Await(c.Past.Vector) && !n.Reach().Strands(c.Past.Vector) {
 			return errNotArrived
 		}
 		return nil
@@ -282,6 +282,9 @@ func (n *Node) park(c *replica.Call, reason *command.Error, declined topology.No
 	leader, parkedAt := n.leader(shard), n.Clock.Elapsed()
 	if n.seemsStopped(shard) && n.breakers[shard].refuses(parkedAt) {
 		n.Counters["requests refused for a stopped shard"]++
+		if reason.Class == command.NoQuorum {
+			reason = command.ErrShardStopped
+		}
 		c.Fail(reason)
 		return
 	}

@@ -3,80 +3,139 @@ package node
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/frontier"
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/model/wire"
 )
 
 // A write is stranded if only regions that are out of reach have it. A token that names one cannot be served until
 // they return, so its request is refused without waiting. This is only advice: a wrong guess costs a refusal.
+//
+// The lane that speaks for the frontier keeps the node's frontier.Reach. A node that holds no shard talks to no other
+// region, so the holders tell it theirs.
 
 // Clients stop retrying when they see the word "stranded".
 var errStranded = command.Errorf(command.Behind,
 	"the token names writes that are stranded in a region out of reach; wait for that to return, or go on without them with PARTIAL")
 
-// strandedAfter outlasts a detour around a cut link, and the silence with which a lag of a second or two begins.
-const strandedAfter = 3 * time.Second
+const (
+	// strandedAfter outlasts a detour around a cut link, and the silence with which a lag of a second or two begins.
+	strandedAfter = 3 * time.Second
+	// Holders tell of an outage this often. They go on until no word from before its end can still be believed.
+	tellAbsenceEvery, believeAbsenceFor = 100 * time.Millisecond, strandedAfter
+)
 
-var wholeReach = hlc.Vector{hlc.Never, hlc.Never, hlc.Never}
+// absenceAddress stands in for a shard in the address of that word, which shares the frontier's channel from version.Sixth on.
+const absenceAddress = 1
 
 // absences follows the other regions through their outages.
 type absences struct {
-	// obtainable is, for each region, the time up to which its writes are here or can still be had.
-	obtainable hlc.Vector
-	// away is set from when a region is out of reach until its backlog has been taken in.
-	away   [hlc.Regions]bool
-	lostAt [hlc.Regions]time.Duration // when it was last out of reach
+	awayUntil hlc.Vector
+	// tellUntil is when the nodes that hold nothing need no more word, and toldAt the beat at which they last got it.
+	tellUntil, toldAt time.Duration
+	hearsay           hearsay
 }
 
-// strands reports whether a past names a stranded write.
-func (a *absences) strands(past hlc.Vector) bool {
-	for region, away := range a.away {
-		if away && past[region] > a.obtainable[region] {
-			return true
+// hearsay is a holder's latest word.
+type hearsay struct {
+	obtainable, awayUntil hlc.Vector
+	heardAt               time.Duration
+}
+
+// attendance says whether a region is away, and whether it is altogether silent. It goes by this node's own hearing
+// only while that works. The rest of an isolated node's region may hear everybody.
+func (n *Node) attendance(region hlc.Region) (away, silent bool) {
+	if !n.holdsAny || n.Peers.SeemedIsolatedWithin(strandedAfter) {
+		return false, false
+	}
+	var present, absent int
+	for _, id := range n.Peers.Neighbours() {
+		switch {
+		case n.Cluster.Nodes[id].Region != region:
+		case n.hears(id) || n.Peers.WaitedFor(id) < strandedAfter:
+			present++
+		default:
+			absent++
 		}
 	}
-	return false
-}
-
-// outOfReach goes by this node's own hearing only while that works. The rest of an isolated node's region may hear everybody.
-func (n *Node) outOfReach(region hlc.Region) bool {
-	return n.misses(region) && !n.Peers.SeemedIsolatedWithin(strandedAfter) && n.Peers.WaitedFor(n.Cluster.NodesIn(region)...) >= strandedAfter
+	return absent >= present, present == 0
 }
 
 func (n *Node) tickAbsences() {
-	a, now := &n.absences, n.Clock.Elapsed()
-	reach := wholeReach
+	if n.lane != n.shared.deal.speaker() {
+		return
+	}
+	a, reach := &n.absences, frontier.WholeReach
 	for _, other := range n.region.Others() {
-		a.obtainable[other] = hlc.Never
-		if n.outOfReach(other) {
-			a.away[other] = true
-			a.lostAt[other] = now
-			a.obtainable[other] = n.obtainableWithout(other)
-		} else if now-a.lostAt[other] > calmAfter && n.behind(other) <= farBehind {
-			a.away[other] = false
+		away, silent := n.attendance(other)
+		if away {
+			a.awayUntil[other] = n.Clock.Now()
+			a.tellUntil = n.Clock.Elapsed() + believeAbsenceFor
 		}
-		if a.away[other] {
-			reach[other] = n.Frontier.Frontier()[other]
+		if silent {
+			reach.Obtainable[other] = n.obtainableWithout(other)
 		}
 	}
-	if n.lane == n.shared.deal.speaker() && reach != n.Reach() {
+	if told := a.hearsay; told.heardAt != 0 && !n.holdsAny && n.Clock.Since(told.heardAt) < believeAbsenceFor {
+		reach.Obtainable = told.obtainable
+		a.awayUntil = a.awayUntil.Join(told.awayUntil)
+	}
+	if !a.awayUntil.Within(n.Frontier.Frontier()) || reach != frontier.WholeReach {
+		reach.Frontier = n.Frontier.Frontier()
+		reach.AwayUntil = a.awayUntil
+	}
+	if reach != *n.Reach() {
 		n.shared.reach.Store(new(reach))
 	}
+	n.tellAbsences(reach.Obtainable)
 }
 
 // obtainableWithout allows for what the third region has of a silent one's writes, since it passes them on.
 func (n *Node) obtainableWithout(silent hlc.Region) hlc.Timestamp {
-	if n.outOfReach(n.region.Third(silent)) {
+	if _, thirdSilent := n.attendance(n.region.Third(silent)); thirdSilent {
 		return n.Frontier.Frontier()[silent]
 	}
 	return n.Frontier.Abroad()[silent]
 }
 
-// Reach returns the most of a token that a PARTIAL request acts on. It has the frontier for a region that is out of
-// reach or whose backlog is still arriving, and hlc.Never for the others. Any goroutine may call it at any time.
-func (n *Node) Reach() hlc.Vector {
-	if reach := n.shared.reach.Load(); reach != nil {
-		return *reach
+func (n *Node) tellAbsences(obtainable hlc.Vector) {
+	a, beat := &n.absences, n.Peers.Beat(tellAbsenceEvery)
+	if n.Clock.Elapsed() >= a.tellUntil || beat == a.toldAt || n.Peers.Version() < version.Sixth {
+		return
 	}
-	return wholeReach
+	a.toldAt = beat
+	for _, id := range n.Cluster.NodesIn(n.region) {
+		if id != n.self && n.Peers.Alive(id) && len(n.Cluster.Held(id)) == 0 {
+			n.Peers.Send(id, peers.Address{Channel: peers.Frontier, Shard: absenceAddress}, func(w *wire.Writer) {
+				for _, through := range obtainable { // a vector cannot hold hlc.Never
+					w.Fixed(uint64(through))
+				}
+				w.Vector(a.awayUntil)
+			})
+		}
+	}
+}
+
+func (n *Node) receiveAbsences(body []byte) error {
+	r := wire.NewReader(body)
+	told := hearsay{heardAt: n.Clock.Elapsed()}
+	for region := range told.obtainable {
+		told.obtainable[region] = hlc.Timestamp(r.Fixed())
+	}
+	told.awayUntil = r.Vector()
+	if r.Err() == nil {
+		n.absences.hearsay = told
+	}
+	return r.Err()
+}
+
+// Reach is as of the latest tick, and must not be changed. Any goroutine may call it at any time.
+func (n *Node) Reach() *frontier.Reach {
+	if reach := n.shared.reach.Load(); reach != nil {
+		return reach
+	}
+	return &frontier.WholeReach
 }

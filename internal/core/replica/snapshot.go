@@ -26,7 +26,11 @@ func (r *Replica) answerStep(share share, request *command.Request, record *tabl
 	if request.Step == command.ReadPinned {
 		return r.readPinned(share, request, record)
 	}
-	response := r.answer(request, r.evaluateOn(share, request, record), record.Vector())
+	seen := record.Vector()
+	if request.IsSurvey() {
+		seen = r.regional.Visible()
+	}
+	response := r.answer(request, r.evaluateOn(share, request, record), seen)
 	if response.Error != nil {
 		return response
 	}

@@ -40,6 +40,18 @@ const LongestPin = 10 * time.Second
 // ErrPinLost answers a ReadPinned whose pin is gone. A client sees it only if there is no time to pin again.
 var ErrPinLost = Errorf(Overloaded, "a replica could not hold a key's past for this MGET; retry")
 
+// ErrShardStopped refuses a request whose shard has had no leader in the region for longer than a failover takes.
+var ErrShardStopped = Errorf(NoQuorum, "no replica of this key in the region can serve the request now; retry, or run tidemark status")
+
+// Survey returns a read whose response has a past that includes all that a key's shard had shown in the region
+// before the read was sent, on any key. So has a WRONGTYPE.
+func Survey(key []byte) Request {
+	return Request{Command: Command{Operation: ValueLength, Key: key}, Level: Causal, Bare: true, Step: Look}
+}
+
+// IsSurvey reports whether Survey made the request.
+func (q *Request) IsSurvey() bool { return q.Step == Look && q.Operation == ValueLength }
+
 // WantsSnapshot reports whether the request is an MGET of more than one key that is causal, or eventual and of one slot.
 func (q *Request) WantsSnapshot() bool {
 	return q.Several && q.Operation == Get && (q.Level == Causal || q.Level == Eventual && q.OneSlot) && len(q.Arguments) > 1

@@ -58,6 +58,9 @@ type call struct {
 	sent     command.Past // what the client's token said
 	origin   token.Origin // of that token
 	aside    []byte       // a comma and the token that the call does not act on, if there is one
+	// waivesToken means that the backend is given no past, and sent is added to that of its response.
+	waivesToken bool
+	partial     *partialTokens // unless nil, the call must decide how much of its past to act on before it starts
 	// It was authorized for this user, under this policy.
 	user     *access.User
 	policy   *access.Policy
@@ -113,13 +116,16 @@ func (c *call) requestBytes() int {
 	return size
 }
 
-// argumentOverhead is what the arguments cost beyond their bytes. One that is a key becomes a call.
-func (c *call) argumentOverhead() int {
+// overhead is what a call costs beyond callBytes and its words' bytes. An argument that is a key becomes a call.
+func (c *call) overhead() (bytes int) {
 	const sliceBytes = 24
-	if c.request.Several {
-		return callBytes * len(c.request.Arguments)
+	if c.partial != nil {
+		bytes = partialBytes
 	}
-	return sliceBytes * len(c.request.Arguments)
+	if c.request.Several {
+		return bytes + callBytes*len(c.request.Arguments)
+	}
+	return bytes + sliceBytes*len(c.request.Arguments)
 }
 
 // ownRequest moves the request's words out of the parser's buffer.

@@ -1,46 +1,149 @@
 package server
 
 import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/frontier"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/security/token"
 )
 
-// setAsideStranded cuts a call's past down to what this region has, if its tokens name writes of a region that is away.
-// The backend then sees an ordinary request. A vector that is cut down still names a causal past, so no write shows
-// without its causes. The tokens that named more go back to the client with the reply.
-func (s *Server) setAsideStranded(c *call, tokens []byte) *command.Error {
-	request := &c.request
-	if s.config.Reach == nil {
-		return nil
-	}
+// A PARTIAL call goes on without the writes that an outage has kept from this region. Its past is cut down, and the
+// backend then sees an ordinary request. A vector that is cut down still names a causal past, so no write shows without
+// its causes. The tokens that named more go back to the client with the reply.
+//
+// The client may have seen in this region more than this node has heard of, and its token does not say how much. So the
+// past is cut no lower than what the region's shards say that they have shown, when asked after the call came (survey.go).
+
+const (
+	// A call waits this long, or half of its time, for the missing writes of a region that is heard again.
+	returnPatience = time.Second
+	returnPoll     = 5 * time.Millisecond
+	// partialBytes is charged for the goroutine in which it waits.
+	partialBytes = 8 << 10
+)
+
+// partialTokens is a call's tokens: those that this region is known to have all of, which are never cut, and the rest.
+type partialTokens struct{ seenHere, rest token.Pile }
+
+// sortTokens returns nil unless some of a call's tokens name missing writes.
+func (s *Server) sortTokens(c *call, tokens []byte) (*partialTokens, *command.Error) {
 	reach := s.config.Reach()
-	if request.Past.Vector.Within(reach) {
-		return nil
+	if reach.Missing(c.request.Past.Vector) == (hlc.Vector{}) {
+		return nil, nil
 	}
-	region := s.config.Map().Nodes[s.config.Self].Region
-	// What the client has seen here is never cut, even if this node has yet to hear that the region has it.
-	var seenHere, rest token.Pile
+	var sorted partialTokens
 	err := s.config.Tokens.Sort(tokens, func(_ []byte, past command.Past) *token.Pile {
-		if past.CompleteIn(region) {
-			return &seenHere
+		if past.CompleteIn(s.region()) {
+			return &sorted.seenHere
 		}
-		return &rest
+		return &sorted.rest
 	})
-	if err != nil {
-		return err
+	if err != nil || sorted.missing(reach) == (hlc.Vector{}) {
+		return nil, err
 	}
-	part := rest.Past.Vector.Meet(reach)
-	if rest.Past.Vector.Within(part.Join(seenHere.Past.Vector)) {
-		return nil
+	return &sorted, nil
+}
+
+func (s *Server) region() hlc.Region { return s.config.Map().Nodes[s.config.Self].Region }
+
+// missing is as in frontier.Reach, but also takes the tokens' word for what the region has.
+func (t *partialTokens) missing(reach *frontier.Reach) hlc.Vector {
+	known := *reach
+	known.Frontier = known.Frontier.Join(t.seenHere.Past.Vector)
+	return known.Missing(t.rest.Past.Vector)
+}
+
+// setAside has a call act on a part of its past, and give back the rest as a token of its own.
+func (s *Server) setAside(c *call, tokens *partialTokens, part command.Past) {
+	c.request.Past = tokens.seenHere.Past
+	if part != (command.Past{}) {
+		c.request.Past = c.request.Past.Merge(part)
 	}
-	request.Past = seenHere.Past
-	if request.NeedsPast() {
-		request.Past = request.Past.Merge(command.Past{Vector: part})
-	}
-	c.aside = s.config.Tokens.AppendAside(nil, rest.Past, rest.Origin)
+	c.sent = c.request.Past
+	c.aside = s.config.Tokens.AppendAside(nil, tokens.rest.Past, tokens.rest.Origin)
 	c.token = c.token[:0]
-	return nil
+}
+
+// startPartial runs in a goroutine of its own, so that the calls behind it go on. The call is queued, and counts as running.
+func (p *pipeline) startPartial(c *call) {
+	s, deadline := p.server, c.readAt+c.request.Timeout
+	s.awaitReturn(c.partial, min(returnPatience, c.request.Timeout/2))
+	var shown hlc.Vector
+	var failure *command.Error
+	incomplete := c.partial.missing(s.config.Reach()) != hlc.Vector{}
+	if incomplete {
+		shown, failure = s.shownSince(c.readAt, deadline)
+	}
+	left := deadline - time.Since(s.started)
+	if failure == nil && (left < time.Millisecond || s.ctx.Err() != nil) {
+		failure = errUnsurveyed
+	}
+	if failure != nil {
+		c.done(command.Response{Error: failure})
+		return
+	}
+
+	p.mutex.Lock()
+	if c.abandoned {
+		p.mutex.Unlock()
+		return
+	}
+	c.request.Timeout = left
+	if incomplete {
+		s.cutDown(c, shown)
+	}
+	batch := c.appendTo(nil)
+	p.mutex.Unlock()
+	s.config.Backend.Serve(batch)
+}
+
+// cutDown leaves out of a call's past what is missing, and is beyond all that the region has shown.
+func (s *Server) cutDown(c *call, shown hlc.Vector) {
+	reach := *s.config.Reach()
+	reach.Frontier = reach.Frontier.Join(shown)
+	part := command.Past{Vector: c.partial.rest.Past.Vector}
+	for region, missing := range c.partial.missing(&reach) {
+		if missing != 0 {
+			part.Vector[region] = reach.Frontier[region]
+		}
+	}
+	if part.Vector == c.partial.rest.Past.Vector {
+		return
+	}
+	if part.Vector.Without(s.region()).Within(reach.Frontier) { // which this node may not have heard
+		part.Complete = 1 << s.region()
+	}
+	s.setAside(c, c.partial, part)
+}
+
+// awaitReturn gives missing writes a while to come, unless their region is silent, or the last such wait saw nothing come.
+func (s *Server) awaitReturn(tokens *partialTokens, patience time.Duration) {
+	before := s.config.Reach()
+	if stuck := s.stuckAt.Load(); stuck != nil && tokens.standsStill(stuck, before) {
+		return
+	}
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(returnPoll) {
+		reach := s.config.Reach()
+		if missing := tokens.missing(reach); missing == (hlc.Vector{}) || reach.Strands(missing) || s.ctx.Err() != nil {
+			return
+		}
+	}
+	if patience == returnPatience && tokens.standsStill(before, s.config.Reach()) {
+		s.stuckAt.Store(before)
+	}
+}
+
+// standsStill reports whether none of the missing writes has come any nearer between two readings.
+func (t *partialTokens) standsStill(earlier, later *frontier.Reach) bool {
+	for region, missing := range t.missing(later) {
+		if missing != 0 && earlier.Frontier[region] != later.Frontier[region] {
+			return false
+		}
+	}
+	return true
 }
 
 // maxMergedLists bounds the arguments of MERGETOKENS, and so the signatures that it checks.

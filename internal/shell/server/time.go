@@ -15,13 +15,16 @@ func (c *connection) time([][]byte) ([]byte, *command.Error) {
 }
 
 // timeAfterLevel serves a client that puts a level before every command. It has seen no data, so its past is unchanged.
-func (c *connection) timeAfterLevel(call *call, words [][]byte) *command.Error {
+func (c *connection) timeAfterLevel(call *call, words [][]byte, tokens []byte, partial bool) *command.Error {
 	if len(words) != 1 {
 		return command.WrongArity("TIME")
 	}
+	call.sent = call.request.Past
+	if err := c.server.keepApart(call, tokens, partial); err != nil {
+		return err
+	}
 	reply, _ := c.time(nil)
 	call.prefixed = true
-	call.sent = call.request.Past
 	call.response = command.Response{Reply: reply, Past: call.sent}
 	call.progress = finished
 	if !c.pipeline.enqueue(call, replyBytes(call.response)) {

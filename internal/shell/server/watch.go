@@ -143,21 +143,15 @@ func (p *pipeline) awaitAnswer(w *watch) (failure *command.Error) {
 	return w.failure
 }
 
-// followWatch keeps a request from finding the key as it was before the connection's WATCH. The transaction would be
+// seeWatched keeps a read from finding the key as it was before the connection's WATCH. The transaction would be
 // built on that old value, and find nothing changed.
 //
-// A request could overtake a WATCH that is in the same pipeline, so it waits for the answer. By then the region has all
-// that the WATCH saw, and so do its leaders, which judge the writes. A read must ask for all that the region has, whatever
-// its level and token, and no confirmation from before that answer will do.
-func (c *connection) followWatch(call *call) {
-	request := &call.request
-	call.behindWatch = c.isWatching()
-	if !call.behindWatch || request.Operation.Writes() || request.Level == command.Strong {
-		return
-	}
-	request.Level = command.Causal
-	request.Bare = true
-	request.Ticket = 0
+// Once the WATCH is answered, the region has all that it saw, and so do its leaders, which judge the writes. A read must
+// ask for all that the region has, whatever its level and token, and no confirmation from before that answer will do.
+func seeWatched(read *command.Request) {
+	read.Level = command.Causal
+	read.Bare = true
+	read.Ticket = 0
 }
 
 // watchesFor returns what a transaction must compare, given its first key, which is nil if it has none.

@@ -1,0 +1,14 @@
+# V10: A `PARTIAL` read went backward within one region
+
+**Found by** an independent review, on real processes.
+
+**How it showed.** Just after a heal, a client read a price in `us`, wrote in `ap`, and came back to a follower in `us` that lagged by 2 s. With `PARTIAL` it got the older price.
+
+**Cause.** A token says that a region has all of it only until another region answers. Any other token was cut down to the frontier of the node that was asked, and a node that lags has an old one.
+
+**Fix.** Before it cuts a token, the node surveys its region: it sends each shard a bare read, whose reply names all that the shard has shown. The cut is no lower than those replies. A node that cannot get them refuses the request.
+One survey serves every call that came before it began. [The decision](../partial-tokens.md#cutting-to-what-the-region-has-confirmed) has the options.
+
+**Cost.** A request that leaves something out waits for a round trip in its region, and needs two replicas of each working shard. Others are untouched. A shard whose replica runs the previous release answers the survey with less, so the fix is whole once all nodes have this one.
+
+**Test.** `TestAPartialCallActsOnAllThatTheRegionHasShown`, `TestAPartialCallIsRefusedUnlessEveryWorkingShardAnswers` and `TestASurveyAtALaggardIncludesAllThatItsShardHasShown`.
