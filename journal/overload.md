@@ -103,3 +103,25 @@ Every cluster was healthy within 1.7 s of a flood's end. The generator shed 3.1 
 Because of that last doubt, the shorter queue must stand for a whole second. A flood lasts longer, and a hiccup at the peak should not.
 
 **The aim of a p99 under 100 ms is still missed,** by two to four times. Nothing was done about the starved lanes.
+
+## A cut is a trial
+
+**Problem.** A throttle knew a queue only by latency. So [a delay of 100 ms closed it](bugs/V16-delay-taken-for-a-flood.md), and [one of 300 ms kept it closed](bugs/V15-throttle-never-reopened.md).
+
+A queue gets shorter when fewer requests are let in, and a delay does not. So a throttle now compares the latency before and after it has halved its limit. We tried each form in a model of three nodes with
+one or twelve throttles each, which share a queue (`grid_test.go`). It runs both kinds of throttle, with delays of up to a second, and loads of a tenth of capacity to twice it.
+
+| form | what the model or the real case showed |
+| --- | --- |
+| Open whenever the latency has not fallen for 2 s. | In a flood beside a delay, the queue reached 4.4 s. A queue that is still growing hides what a cut has gained. |
+| Start the trial again while the latency rises. | Floods were shed. But with a delay of about the margin, the limit stayed just short of the load. It now grows by at least a quarter whenever answers are within the margin. |
+| Compare with the mean at the moment of closing. | That mean is of old requests, so a growing queue, once halved, looked unchanged. The requests that were in progress at the cut are the measure now. |
+| One brief trial, undone by any slow mean. | On real processes, a hiccup undid it in one run of three, and 35% were refused. |
+| Believe a trial for good. | A throttle that others squeeze takes their queue for a delay, and squeezes them in turn. With no delay at all, the queue went from 40 to 190 ms in 15 s, and kept rising. |
+| **Forget all trials together, every ten seconds of a flood.** | Chosen. Over 90 s at twice the capacity, the local queue stayed at 36 ms with 30 µs of work for each request, 40 to 140 with 100 µs, and 110 to 190 with 300 µs. |
+
+The moment is taken from the wall clock, so that nodes need no message for it. Nodes whose clocks differ by seconds cut at different times, which drains the queue less.
+
+**A long timeout** used to multiply a throttle's limit. Such requests then held every place, and their latency was divided down so as not to count. They now [wait outside](bugs/V18-patient-requests-starved-the-rest.md), in a line of the same length.
+
+The floods of the tables above have not been measured again.

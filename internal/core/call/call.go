@@ -16,6 +16,7 @@ import (
 // Call is one request in progress.
 type Call struct {
 	*command.Request
+	// Deadline is brought forward if the caller leaves, so a wait that must end before it has to read it each time.
 	Deadline time.Duration
 	// InDoubt is set once a write may have taken effect.
 	InDoubt bool

@@ -45,7 +45,8 @@ func needsCredence(request *command.Request) bool {
 func (n *Node) serveWhenCredible(request *command.Request, done func(command.Response)) {
 	c := n.begin(request, nil, done)
 	c.PutOff = true
-	if n.load() > n.limits.Requests/2 {
+	endWait, allowed := n.mayAwaitToken(c)
+	if !allowed {
 		c.Fail(errIncredible)
 		return
 	}
@@ -58,6 +59,7 @@ func (n *Node) serveWhenCredible(request *command.Request, done func(command.Res
 		}
 		return nil
 	}, func() {
+		endWait()
 		resumed := *request
 		resumed.Timeout = max(c.Deadline-n.Clock.Elapsed(), time.Millisecond)
 		n.serveSince(c.BeganAt, &resumed, c.Done)

@@ -236,25 +236,38 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		return
 	}
 	n.forwarder.serving++
-	c := n.begin(request, n.throttleFor(shard, request), func(response command.Response) {
+	done := func(response command.Response) {
 		n.forwarder.serving--
-		if n.shared.config.OnServed != nil {
+		if n.shared.config.OnServed != nil && request.Timeline != nil { // one that was refused at once has none
 			n.shared.config.OnServed(from, request, response.Error)
 		}
 		reply(response)
-	})
-	c.Forwarded = true
-	c.InDoubt = inDoubt // so that no refusal from here passes for the command's own result
-	c.Reroute = func(c *replica.Call, reason *command.Error) {
-		kind = declineMessage
-		c.Fail(reason)
 	}
+	own := n.throttleFor(shard, request)
+	start := func(request *command.Request, done func(command.Response)) {
+		c := n.begin(request, own, done)
+		c.Forwarded = true
+		c.InDoubt = inDoubt // so that no refusal from here passes for the command's own result
+		c.Reroute = func(c *replica.Call, reason *command.Error) {
+			kind = declineMessage
+			c.Fail(reason)
+		}
+		n.startForwarded(c, shard)
+	}
+	if n.throttled(own, request) {
+		n.awaitPlace(own, request, done, start)
+	} else {
+		start(request, done)
+	}
+}
+
+func (n *Node) startForwarded(c *replica.Call, shard topology.ShardID) {
 	serve := func() {
 		if reason := n.serveHere(c, shard); reason != nil {
 			c.Reroute(c, reason)
 		}
 	}
-	if n.hasArrived(request) {
+	if n.hasArrived(c.Request) {
 		serve()
 	} else { // an earlier release forwards an eventual addition without waiting
 		n.awaitArrival(c, serve)
@@ -268,6 +281,7 @@ func (n *Node) conclude(sent forwarded, declined bool, response command.Response
 		return
 	}
 	c.InDoubt = c.InDoubt || reason.Class == command.Unknown
+	c.PutOff = c.PutOff || (declined && replica.IsRationed(reason) && n.Replica(sent.shard) == nil)
 	switch leader := n.leader(sent.shard); {
 	case reason.Class == command.WrongType || reason.Class == command.Invalid:
 		c.Done(response) // the command's own result, which a repeat would get too

@@ -174,6 +174,7 @@ type Node struct {
 
 	inProgress   int
 	inOtherLanes int
+	shares       shares
 	admission    admission
 	arrivals     call.Waitlist // for the frontier
 	polled       hlc.Vector
@@ -382,6 +383,7 @@ func (n *Node) tick() {
 	n.tickCatchUp()
 	n.tickAbsences()
 	n.tickAdmission()
+	n.tickAbandoned()
 	if n.Owns(directory.Shard) {
 		n.shared.directory.Tick()
 	}

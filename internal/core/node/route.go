@@ -58,8 +58,8 @@ func (n *Node) Prefetch(user string, c *command.Command) {
 }
 
 // Serve starts a request for one of the lane's shards, and calls done exactly once: perhaps before it
-// returns, otherwise from a later event. The node may keep the request's bytes
-// until then. done must not block or call the node.
+// returns, otherwise from a later event. The node may keep the request until then, and its
+// words for good if it KeepsBytes. done must not block or call the node.
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
 	if refusal := n.checkVersion(request); refusal != nil {
@@ -84,7 +84,19 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 		done(response)
 		return
 	}
-	c := n.begin(request, n.throttleFor(shard, request), done)
+	own := n.throttleFor(shard, request)
+	if n.throttled(own, request) {
+		n.awaitPlace(own, request, done, func(resumed *command.Request, done func(command.Response)) {
+			n.start(n.Clock.Elapsed(), shard, resumed, own, done)
+		})
+		return
+	}
+	n.start(beganAt, shard, request, own, done)
+}
+
+// start takes on a client's request that has been admitted.
+func (n *Node) start(beganAt time.Duration, shard topology.ShardID, request *command.Request, counted *throttle.Throttle, done func(command.Response)) {
+	c := n.begin(request, counted, done)
 	c.Reroute, c.BeganAt = n.reroute, beganAt
 	if request.Pipelined && request.SeesRegion() && !request.Operation.Writes() {
 		n.confirmAll(c)
@@ -102,8 +114,8 @@ func (n *Node) hasArrived(request *command.Request) bool {
 }
 
 func (n *Node) awaitArrival(c *replica.Call, next func()) {
-	// In a cut, tokens from the far side must leave room for the clients who stayed.
-	if n.load() > n.limits.Requests/2 {
+	endWait, allowed := n.mayAwaitToken(c)
+	if !allowed {
 		c.Fail(errNotArrived)
 		return
 	}
@@ -115,6 +127,7 @@ func (n *Node) awaitArrival(c *replica.Call, next func()) {
 		}
 		return nil
 	}, func() {
+		endWait()
 		if n.Frontier.Includes(c.Past.Vector) {
 			next()
 		} else {
@@ -166,7 +179,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 		request.Chain = nil // links can wait on their connection, and must not get other requests refused
 	}
 	switch {
-	case n.load()+weight(request) > n.limits.Requests && n.load() > 0, n.throttled(shard, request):
+	case !n.hasRoomFor(shard, request):
 		n.Counters["requests shed"]++
 		return command.Response{Error: errTooManyRequests}, true
 	case writes && n.orders.diskFull && n.orders.diskBehind:
@@ -203,7 +216,7 @@ const weightBytes = 4 << 10
 // working is the weight of the requests in progress, less about that of those held back on purpose.
 func (n *Node) working() int {
 	count, size := n.Rations.Waiting()
-	return n.inProgress - n.arrivals.Len() - n.AwaitingProofs - count - size/weightBytes
+	return n.inProgress - n.arrivals.Len() - n.admission.line.Len() - n.AwaitingProofs - count - size/weightBytes
 }
 
 // begin counts a request as in progress until it is answered, and in a throttle unless that is nil.
@@ -212,10 +225,11 @@ func (n *Node) begin(request *command.Request, counted *throttle.Throttle, done 
 		request.Timeline = new(timeline.Timeline)
 		request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
 	}
-	load := weight(request)
+	load, shard, claim := weight(request), n.Cluster.ShardOf(request.Key), claimOf(request)
 	n.inProgress += load
+	n.shares.add(shard, request, load)
 	if counted != nil {
-		counted.Begin()
+		counted.Begin(claim)
 	}
 	began, local := n.Clock.Elapsed(), request.Level != command.Strong && request.Operation.Writes() && n.Frontier.Includes(request.Past.Vector)
 	// Deadlines are noticed only at ticks.
@@ -226,9 +240,10 @@ func (n *Node) begin(request *command.Request, counted *throttle.Throttle, done 
 		c.Answered = true
 		request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
 		n.inProgress -= load
+		n.shares.add(shard, request, -load)
 		if counted != nil {
-			counted.End()
-			if worked := response.Error == nil || c.InDoubt; worked && !c.PutOff {
+			counted.End(claim)
+			if showsLoad(c, &response) {
 				counted.Note(began, request.Timeout, n.pressure(), n.Clock.Elapsed())
 			}
 		}
@@ -236,6 +251,9 @@ func (n *Node) begin(request *command.Request, counted *throttle.Throttle, done 
 			n.Pace.Note(n.Clock.Since(began), n.Busy || n.working() > crowd, n.Clock.Elapsed())
 		}
 		done(response)
+	}
+	if request.CallerGone != nil && claim.Patient() {
+		n.shares.patient = append(n.shares.patient, c)
 	}
 	return c
 }

@@ -143,6 +143,7 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 	n.Cache.OnShown = n.Watches.KeyChanged
 	n.breakers = make([]breaker, len(own.Map.Shards))
 	n.admission = newAdmission(len(own.Map.Shards))
+	n.shares = newShares(len(own.Map.Shards))
 	n.orders = all.orders.Load()
 	return n
 }

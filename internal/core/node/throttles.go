@@ -3,6 +3,8 @@ package node
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/core/throttle"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -17,12 +19,14 @@ type throttles struct{ reads, writes, strong throttle.Throttle }
 
 // admission is a lane's.
 type admission struct {
-	throttles []throttles // by shard
+	throttles []throttles   // by shard
+	line      call.Waitlist // patient requests that wait for a place in those
 	// refusedLocal means that a throttle of weaker requests has refused one since the last tick.
 	refusedLocal bool
 	refusedAt    time.Duration // when one last had
 	floods       uint64        // the node's count, at the last tick
 	floodedUntil time.Duration
+	period       time.Duration // of the wall clock, in which the throttles last reconsidered
 }
 
 func newAdmission(shards int) admission {
@@ -49,14 +53,61 @@ func (n *Node) throttleFor(shard topology.ShardID, request *command.Request) *th
 	}
 }
 
-func (n *Node) throttled(shard topology.ShardID, request *command.Request) bool {
-	own := n.throttleFor(shard, request)
+func claimOf(request *command.Request) throttle.Claim {
+	return throttle.Claim{User: request.User, Timeout: request.Timeout}
+}
+
+// throttled reports whether a request that has just come has no place in its throttle, which may be nil.
+func (n *Node) throttled(own *throttle.Throttle, request *command.Request) bool {
+	return own != nil && (n.lacksPlace(own, request) || own.Overtakes(claimOf(request)))
+}
+
+func (n *Node) lacksPlace(own *throttle.Throttle, request *command.Request) bool {
 	rationed, _ := n.Rations.Waiting()
-	refused := own != nil && own.Refuses(request.Timeout, rationed, n.Clock.Elapsed())
-	if refused && request.Level != command.Strong {
-		n.admission.refusedLocal = true
+	return own.Refuses(claimOf(request), rationed, n.Clock.Elapsed())
+}
+
+// awaitPlace refuses a request that is throttled, unless it has time to wait its turn. It waits outside the throttle,
+// where it makes nobody else's answer slower. Start is given a copy of it with the time that is left.
+func (n *Node) awaitPlace(own *throttle.Throttle, request *command.Request, done func(command.Response), start func(*command.Request, func(command.Response))) {
+	if !own.Wait(claimOf(request)) {
+		done(command.Response{Error: n.shed(request)})
+		return
 	}
-	return refused
+	n.Counters["requests that waited for a place"]++
+	c := n.begin(request, nil, done)
+	c.PutOff = true
+	late := func() bool { return n.Clock.Elapsed() >= c.Deadline-throttle.UsualTimeout/2 }
+	// The wait ends before the deadline, so never in the waitlist's own failure.
+	n.admission.line.Park(&c.Call, func() *command.Error {
+		if !late() && n.lacksPlace(own, request) {
+			return errTooManyRequests
+		}
+		return nil
+	}, func() {
+		own.StopWaiting()
+		if late() {
+			c.Fail(n.shed(request))
+			return
+		}
+		resumed := *request
+		resumed.Timeout = c.Deadline - n.Clock.Elapsed()
+		start(&resumed, c.Done)
+	})
+}
+
+func (n *Node) shed(request *command.Request) *command.Error {
+	n.Counters["requests shed"]++
+	n.admission.refusedLocal = n.admission.refusedLocal || request.Level != command.Strong
+	return errTooManyRequests
+}
+
+// showsLoad reports whether the time that a call took says how long its throttle's queue is. A large one waits for a ration,
+// perhaps at another node, which says so only if it gives the call back.
+func showsLoad(c *replica.Call, response *command.Response) bool {
+	const largeBytes = 64 << 10
+	worked := response.Error == nil || c.InDoubt
+	return worked && !c.PutOff && max(c.Size(), len(response.Reply)) < largeBytes
 }
 
 // NoteFlood says that clients send more than the node can read. Any goroutine may call it at any time.
@@ -70,6 +121,16 @@ func (n *Node) Shedding() bool { return n.shared.shedding.Load() != 0 }
 func (n *Node) tickAdmission() {
 	const lasts = time.Second
 	a := &n.admission
+	a.line.Poll(n.Clock.Elapsed())
+	if period := n.Peers.Wall().Sub(0).Truncate(throttle.ReconsiderEvery); period != a.period {
+		a.period = period
+		for shard := range a.throttles {
+			own := &a.throttles[shard]
+			for _, one := range [...]*throttle.Throttle{&own.reads, &own.writes, &own.strong} {
+				one.Reconsider(n.pressure(), n.Clock.Elapsed())
+			}
+		}
+	}
 	if own := uint64(1) << n.lane; a.refusedLocal {
 		a.refusedLocal = false
 		a.refusedAt = n.Clock.Elapsed()

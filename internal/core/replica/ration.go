@@ -14,6 +14,9 @@ import (
 
 var errRationed = command.Errorf(command.Overloaded, "this node has too many requests for large keys waiting; retry later, or send fewer at once")
 
+// IsRationed reports whether another node has given a call back because it waited for a ration there.
+func IsRationed(reason *command.Error) bool { return *reason == *errRationed }
+
 // Requests that cost less than these are quick or middling. Each size has a
 // ration of its own, so that a flood of one holds up none of the others.
 const (
@@ -148,9 +151,9 @@ func (r *Replica) putOff(c *Call, share share) bool {
 	if share.affords() {
 		return false
 	}
-	now, giveUpAt := r.Clock.Elapsed(), c.lastStart()
+	now := r.Clock.Elapsed()
 	all, own, size := share.ration, share.account(), c.Size()
-	if now >= giveUpAt || own.waiting+all.waiting >= 2*mostWaiting || own.waitingBytes+all.waitingBytes >= 2*mostWaitingBytes {
+	if now >= c.lastStart() || own.waiting+all.waiting >= 2*mostWaiting || own.waitingBytes+all.waitingBytes >= 2*mostWaitingBytes {
 		r.Counters["requests shed"]++
 		c.Fail(errRationed)
 		return true
@@ -163,7 +166,7 @@ func (r *Replica) putOff(c *Call, share share) bool {
 	givenBack := func() bool { return r.closed || c.Forwarded && r.Clock.Since(now) > forwardedPatience }
 	// The wait ends before the deadline, so never in the waitlist's own failure.
 	own.calls.Park(&c.Call, func() *command.Error {
-		if all.affords(own) || r.Clock.Elapsed() >= giveUpAt || givenBack() {
+		if all.affords(own) || r.Clock.Elapsed() >= c.lastStart() || givenBack() {
 			return nil
 		}
 		return errRationed

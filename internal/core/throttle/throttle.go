@@ -6,14 +6,18 @@
 //
 // A throttle is open until answers have been slow for a while, so a hiccup, a failover or a client with a long pipeline meets no
 // limit. It then keeps just enough in progress for them to take a margin longer than with no queue, as TCP Vegas does
-// with packets, and opens again once it has had nothing to refuse. journal/overload.md has the measurements.
+// with packets, and opens again once it has had nothing to refuse.
+//
+// Slow answers may also come of a slow disk or link, and to refuse requests then gains nothing. Only a queue gets shorter
+// when fewer are let in. So each cut of the limit is a trial: if answers get no quicker, their time is taken for that with
+// no queue, however long it is, and the throttle opens. journal/overload.md has the measurements.
 package throttle
 
 import "time"
 
 // Kind is a class of requests that take about as long as each other.
 type Kind struct {
-	// slow is the latency that closes a throttle, and margin the wait in queues that a closed one aims at.
+	// slow is the latency that closes a throttle, and margin the least wait in queues that a closed one aims at.
 	slow, margin time.Duration
 	// least is admitted however slow the answers are.
 	least int
@@ -47,28 +51,41 @@ const (
 	queuedMargins, queueLasting = 3, time.Second
 	// A closed throttle opens once it has refused nothing for this long.
 	calm = 2 * time.Second
-	// drainTime is for the queue that formed before the throttles closed.
+	// drainTime is for a queue that other throttles feed too, and which must go before a cut here can show.
 	drainTime = 2 * time.Second
 	// shortestRound keeps the limit from following the noise of a few answers.
 	shortestRound = 20 * time.Millisecond
-	// usualTimeout is that of the requests for which the figures here hold. One with more time may join a longer queue.
-	usualTimeout = 2 * time.Second
+	// mostCut is the least part of a limit that one round leaves, and the most that a trial does.
+	mostCut = 0.5
+	// memory is about how many answers a mean is of.
+	memory = 16
+	// noise is the part by which two latencies may differ, and still be the same.
+	noise = 0.2
 )
 
 // Throttle follows the requests of one kind to one shard.
 type Throttle struct {
-	kind       Kind
-	inProgress int
-	// base is how long a request takes with no queue.
-	base, learntAt time.Duration
+	kind Kind
+	places
+	// base is how long a request takes with no queue, and mean how long the latest have taken.
+	base, mean, learntAt time.Duration
 	// These are the latest requests, if they were slow, and if they waited in a queue.
 	slowRun, queuedRun streak
 
 	// limit is zero while the throttle is open.
-	limit        float64
-	refusedAt    time.Duration
-	aboveLeastAt time.Duration
-	round        round
+	limit     float64
+	refusedAt time.Duration
+	round     round
+	trial     trial
+	// Until briefUntil a trial needs only one round. That is for a throttle that has just closed, so that a delay costs few refusals.
+	briefUntil time.Duration
+	// flooded means that there has been a queue since the throttle closed.
+	flooded bool
+	raised  raise
+	// probationUntil follows a trial that opened the throttle. If a queue builds up by then, there is a flood after all.
+	probationUntil time.Duration
+	// regaining means that no queue has shown since a trial.
+	regaining bool
 }
 
 // round is the time from one change of the limit to the next. It counts only the requests that began in it, since the
@@ -79,34 +96,22 @@ type round struct {
 	total    time.Duration
 }
 
-// New returns an open throttle.
-func New(kind Kind) Throttle { return Throttle{kind: kind} }
-
-// Patience returns how many times as long as usual a request may wait.
-func Patience(timeout time.Duration) float64 { return max(1, float64(timeout)/float64(usualTimeout)) }
-
-// Refuses reports whether to refuse a request. Up to excused of those in progress are held back on purpose, and are no queue.
-func (t *Throttle) Refuses(timeout time.Duration, excused int, now time.Duration) bool {
-	if t.limit == 0 {
-		return false
-	}
-	if float64(t.inProgress-excused) >= t.limit*Patience(timeout) {
-		t.refusedAt = now
-		return true
-	}
-	if now-t.refusedAt > calm {
-		t.limit = 0
-		t.slowRun, t.queuedRun = streak{}, streak{}
-		t.learntAt = now
-	}
-	return false
+// trial is a run of cuts that have made answers no quicker.
+type trial struct {
+	beganAt time.Duration
+	// Before it, so many were in progress, and took so long.
+	level float64
+	took  time.Duration
 }
 
-// Begin counts a request as in progress.
-func (t *Throttle) Begin() { t.inProgress++ }
+// raise says when a trial first raised the base, and from what. It is zero if none has.
+type raise struct{ at, from time.Duration }
 
-// End counts it no more.
-func (t *Throttle) End() { t.inProgress-- }
+// New returns an open throttle.
+func New(kind Kind) Throttle { return Throttle{kind: kind, places: places{byUser: Tally{}}} }
+
+// margin grows with the base, as the spread of latencies does.
+func (t *Throttle) margin() time.Duration { return max(t.kind.margin, t.base/3) }
 
 // Note takes a request that has had its work done.
 func (t *Throttle) Note(began, timeout time.Duration, pressure Pressure, now time.Duration) {
@@ -116,10 +121,13 @@ func (t *Throttle) Note(began, timeout time.Duration, pressure Pressure, now tim
 	}
 	r := &t.round
 	if began < r.beganAt {
+		if t.trial.beganAt == r.beganAt { // only these show how long the queue had grown by then
+			t.trial.took += (now - began - t.trial.took) / memory
+		}
 		return
 	}
 	r.finished++
-	r.total += time.Duration(float64(now-began) / Patience(timeout))
+	r.total += now - began
 	// The first to finish are the quickest, so a round waits for a good part of those that it let in.
 	if now-r.beganAt >= shortestRound && float64(r.finished) >= min(t.limit, float64(t.inProgress))/2 {
 		t.adjust(r.total/time.Duration(r.finished), now)
@@ -129,18 +137,25 @@ func (t *Throttle) Note(began, timeout time.Duration, pressure Pressure, now tim
 // watch decides whether an open throttle should close.
 func (t *Throttle) watch(took, timeout time.Duration, pressure Pressure, now time.Duration) {
 	t.learnBase(took, now)
-	if pressure == Flooded && took > t.base+2*t.kind.margin {
-		t.close(took, now)
+	if now < t.probationUntil { // a hiccup must not undo what the trial showed, and its own refusals are no word of a flood
+		t.queuedRun.note(took > t.base+2*t.margin(), now)
+		if pressure != Light && t.queuedRun.hasLasted(lasting) {
+			t.close(now)
+		}
 		return
 	}
-	slow := t.kind.slow
+	if pressure == Flooded && t.mean > t.base+2*t.margin() {
+		t.close(now)
+		return
+	}
+	slow, queued := t.kind.slow, t.base+queuedMargins*t.margin()
 	if t.kind.mayLag {
 		slow = time.Duration(float64(slow) * Patience(timeout))
 	}
-	t.slowRun.note(took > slow, now)
-	t.queuedRun.note(!t.kind.mayLag && took > t.base+queuedMargins*t.kind.margin, now)
+	t.slowRun.note(took > max(slow, queued), now)
+	t.queuedRun.note(!t.kind.mayLag && took > queued, now)
 	if pressure == Crowded && (t.slowRun.hasLasted(lasting) || t.queuedRun.hasLasted(queueLasting)) {
-		t.close(took, now)
+		t.close(now)
 	}
 }
 
@@ -166,44 +181,126 @@ func (s *streak) hasLasted(length time.Duration) bool {
 	return s.count >= leastSlow && s.lastAt-s.firstAt >= length
 }
 
-// learnBase follows the quicker requests. It rises only with time, so that a queue which grows is not taken for it.
+// learnBase follows the mean down. It rises only with time, so that a queue which grows is not taken for it, and
+// past slow only by a trial.
 func (t *Throttle) learnBase(took, now time.Duration) {
-	const fall, rise = 16, 100
+	const rise = 100
 	if t.learntAt == 0 {
-		t.base = min(took, t.kind.slow/4)
-	} else if took < t.base {
-		t.base -= (t.base - took) / fall
-	} else {
-		t.base = min(t.base+(now-t.learntAt)/rise, took, t.kind.slow)
+		t.mean = took
+		t.base = t.kind.slow / 4
+		t.learntAt = now
 	}
+	t.mean += (took - t.mean) / memory
+	t.base = min(t.base+(now-t.learntAt)/rise, t.mean, max(t.base, t.kind.slow))
 	t.learntAt = now
 }
 
-// close sets the first limit by Little's law.
-func (t *Throttle) close(took, now time.Duration) {
-	t.limit = max(float64(t.inProgress)*float64(t.base+t.kind.margin)/float64(took), float64(t.kind.least))
+// close sets the first limit by Little's law, but cuts no more than a trial needs until a flood is sure.
+func (t *Throttle) close(now time.Duration) {
+	t.flooded = now < t.probationUntil
+	level := float64(t.inProgress)
+	kept := float64(t.base+t.margin()) / float64(max(t.mean, 1))
+	if !t.flooded {
+		kept = max(kept, mostCut)
+		t.briefUntil = now + drainTime + t.mean
+	}
+	t.limit = max(level*kept, float64(t.kind.least))
 	t.refusedAt = now
-	t.aboveLeastAt = now
 	t.round = round{beganAt: now}
+	t.trial = trial{beganAt: now, level: level, took: t.mean}
+}
+
+func (t *Throttle) open(now time.Duration) {
+	t.limit = 0
+	t.briefUntil = 0
+	t.regaining = false
+	t.slowRun = streak{}
+	t.queuedRun = streak{}
+	t.learntAt = now
 }
 
 // adjust ends a round, whose requests took so long on average.
 func (t *Throttle) adjust(took, now time.Duration) {
-	least := float64(t.kind.least)
-	t.base = min(t.base, took)
-	if t.limit > least {
-		t.aboveLeastAt = now
-	} else if now-t.aboveLeastAt > drainTime {
-		// So few are not the cause, which may be a slow disk or link. To refuse more would gain nothing.
-		t.base = min(took, t.kind.slow)
+	t.mean = took
+	t.base = min(t.base, (t.base+took)/2)
+	if t.cutsGainNothing(took, now) {
+		t.takeForDelay(took, now)
+		return
 	}
-	const mostCut, mostGrowth = 0.5, 1.5
-	ratio := float64(t.base+t.kind.margin) / float64(max(took, 1))
+	const leastGrowth, mostGrowth = 1.25, 1.5
+	ratio := float64(t.base+t.margin()) / float64(max(took, 1))
 	// Only half of the way, since a queue that many throttles feed answers late to the change of each.
 	factor := min(max((1+ratio)/2, mostCut), mostGrowth)
-	if factor < 1 || t.refusedAt >= t.round.beganAt {
+	t.regaining = t.regaining && took < t.base+t.margin()/2
+	switch {
+	case t.regaining:
+		factor = 2
+	case ratio >= 1: // or a delay of about the margin would keep the limit wherever it was
+		factor = max(factor, leastGrowth)
+		t.briefUntil = 0
+	case now < t.briefUntil || now-t.trial.beganAt > drainTime/2: // small cuts would only draw the trial out
+		factor = mostCut
+	}
+	if least := float64(t.kind.least); factor < 1 || t.refusedAt >= t.round.beganAt {
 		// What is added evens out the shares of those throttles.
 		t.limit = max(t.limit*factor+(factor-mostCut)*least/8, least)
 	}
 	t.round = round{beganAt: now}
+}
+
+// cutsGainNothing takes a round for the trial, and reports whether that has shown the latency to be no queue of this throttle's.
+func (t *Throttle) cutsGainNothing(took, now time.Duration) bool {
+	change := float64(took)/float64(max(t.trial.took, 1)) - 1
+	least, brief := float64(t.kind.least), now < t.briefUntil
+	// A queue that was still growing hides what the cuts have gained, unless there is nothing more to cut.
+	if took <= t.base+t.margin() || change < -noise || (change > noise && (brief || t.limit > least)) {
+		t.trial = trial{beganAt: now, level: t.limit, took: took}
+		t.flooded = t.flooded || change < -2*noise
+		return false
+	}
+	deep := t.limit <= max(t.trial.level*mostCut, least)
+	return deep && (brief || now-t.trial.beganAt > drainTime)
+}
+
+// takeForDelay gives the limit back.
+//
+// Trials end in floods too, and to open would then lengthen the queue. So the limit only doubles in each round until a
+// queue shows, unless the throttle has only just closed, or that would take too many long rounds.
+func (t *Throttle) takeForDelay(took, now time.Duration) {
+	const latencies = 3 // for a new queue to form, and to show in answers
+	brief := now < t.briefUntil
+	if t.raised.at == 0 {
+		t.raised = raise{at: now, from: t.base}
+	}
+	t.base = took
+	t.regaining = true
+	t.briefUntil = 0
+	t.round = round{beganAt: now}
+	if (brief && !t.flooded) || (!brief && took > t.kind.slow) {
+		t.probationUntil = now + drainTime + latencies*took
+		t.open(now)
+	}
+}
+
+// ReconsiderEvery is how often Reconsider is due. All of a cluster's throttles must have it at about the same moment.
+const ReconsiderEvery = 10 * time.Second
+
+// Reconsider forgets what trials have shown, if a flood is going on.
+//
+// To a throttle, a queue that others keep standing looks like a delay. It would then aim a margin higher, they would
+// do the same, and so on without end. When they all cut together the queue goes, and only a real delay is found again.
+func (t *Throttle) Reconsider(pressure Pressure, now time.Duration) {
+	const latencies = 20 // so that beside a long delay most of the time is not spent on trials
+	refusing := t.limit != 0 && now-t.refusedAt < calm/2
+	if t.raised.at == 0 || now-t.raised.at < latencies*t.base || (!refusing && pressure != Flooded) {
+		return
+	}
+	t.base = min(t.base, t.raised.from)
+	t.raised = raise{}
+	t.regaining = false
+	t.probationUntil = 0
+	if t.limit != 0 {
+		t.flooded = true
+		t.briefUntil = now + drainTime + t.mean
+	}
 }

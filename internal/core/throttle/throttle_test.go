@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+var usual = Claim{Timeout: UsualTimeout}
+
 // model is several throttles, each of which stands for a node, in front of one queue.
 type model struct {
 	random    *rand.Rand
@@ -45,17 +47,17 @@ func (m *model) offer(load float64, length time.Duration) (o outcome) {
 			if done.throttle.inProgress > 256 {
 				pressure = Crowded
 			}
-			done.throttle.End()
-			done.throttle.Note(done.began, usualTimeout, pressure, done.end)
+			done.throttle.End(usual)
+			done.throttle.Note(done.began, UsualTimeout, pressure, done.end)
 			o.latencies = append(o.latencies, done.end-done.began)
 		}
 		o.offered++
 		chosen := &m.throttles[m.random.IntN(2*len(m.throttles)-1)/2]
-		if chosen.Refuses(usualTimeout, 0, m.now) {
+		if chosen.Refuses(usual, 0, m.now) {
 			o.refused++
 			continue
 		}
-		chosen.Begin()
+		chosen.Begin(usual)
 		m.freeAt = max(m.freeAt, m.now) + m.service
 		m.running = append(m.running, request{chosen, m.now, m.freeAt + m.delay})
 	}
@@ -117,16 +119,42 @@ func TestADelayThatIsNoQueueStopsRefusalsInTheEnd(t *testing.T) {
 	}
 }
 
-func TestAPatientRequestJoinsALongerQueue(t *testing.T) {
-	closed := New(Local)
-	closed.close(time.Second, time.Second)
-	for range 2 * Local.least {
-		closed.Begin()
+// closedAtItsLeast returns a throttle that has just closed, and takes places for a claim until that is refused.
+func closedAtItsLeast() (closed *Throttle, fill func(Claim) (taken int)) {
+	closed = new(New(Local))
+	closed.close(time.Second)
+	return closed, func(c Claim) (taken int) {
+		for ; !closed.Refuses(c, 0, time.Second); taken++ {
+			closed.Begin(c)
+		}
+		return taken
 	}
-	if !closed.Refuses(usualTimeout, 0, time.Second) || closed.Refuses(time.Minute, 0, time.Second) {
-		t.Error("the timeout made no difference")
+}
+
+func TestAPatientRequestWaitsInALineAndGetsNoLargerShare(t *testing.T) {
+	closed, fill := closedAtItsLeast()
+	patient := Claim{Timeout: time.Hour}
+	if first, second := fill(patient), fill(usual); first != Local.least/2 || second != Local.least/2 {
+		t.Errorf("patient requests got %d places, and the others %d", first, second)
 	}
-	if closed.Refuses(usualTimeout, 2*Local.least, time.Second) {
+	line := 0
+	for closed.Wait(patient) {
+		line++
+	}
+	if line != (mostPatience-1)*Local.least || closed.Wait(usual) || !closed.Overtakes(patient) || closed.Overtakes(usual) {
+		t.Errorf("%d may wait, or the line is not only for patient requests", line)
+	}
+	if closed.Refuses(usual, 2*Local.least, time.Second) {
 		t.Error("requests that are held back on purpose counted as a queue")
+	}
+}
+
+func TestNoUserTakesEveryPlace(t *testing.T) {
+	closed, fill := closedAtItsLeast()
+	for range 1000 { // which came while it was open
+		closed.Begin(Claim{User: "batch", Timeout: UsualTimeout})
+	}
+	if taken := fill(Claim{User: "web", Timeout: UsualTimeout}); taken == 0 || taken > Local.least/2 {
+		t.Errorf("a second user got %d places", taken)
 	}
 }

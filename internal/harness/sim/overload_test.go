@@ -12,6 +12,9 @@ func TestACrowdIsRefusedOnlyWhileWritesAreSlow(t *testing.T) {
 	stageWith(t, 2, usualLimits, func(s scene) {
 		leader, _, _ := s.cast(us)
 		refusalsAmong := func(writers int) (refusals int) {
+			// These writes have time to wait for a place, which keeps them out as well.
+			const waits = "requests that waited for a place"
+			before := s.counter(us, waits)
 			s.Together(writers, func(int) {
 				for range 4 {
 					s.Sleep(s.Between(0, 10*time.Millisecond))
@@ -23,7 +26,7 @@ func TestACrowdIsRefusedOnlyWhileWritesAreSlow(t *testing.T) {
 					}
 				}
 			})
-			return refusals
+			return refusals + int(s.counter(us, waits)-before)
 		}
 		slowDisksBy := func(delay time.Duration) {
 			for _, machine := range s.in(us) {

@@ -70,6 +70,10 @@ func (q *Request) NeedsPast() bool {
 	return q.Level != Eventual || q.Operation.Writes() && !q.Operation.ImportsCells() && q.Operation != ImportDeadline
 }
 
+// KeepsBytes reports whether the request's words belong to the node for good. A write's become stored data, and a strong
+// request's key goes into work that outlasts its answer. Any other's are only lent until then, as the Request itself always is.
+func (q *Request) KeepsBytes() bool { return q.Operation.Writes() || q.Level == Strong }
+
 // Abandoned reports whether the request is known to be no longer wanted.
 func (q *Request) Abandoned() bool { return q.CallerGone != nil && q.CallerGone() }
 
