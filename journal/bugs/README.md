@@ -21,6 +21,14 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [V12: `PARTIAL` stopped working when one machine of a lost region booted](V12-partial-ended-with-one-boot.md)
 - [V13: A node that held no shard ignored `PARTIAL`](V13-partial-with-no-shard.md)
 - [V14: An eventual read waited for its token behind a `WATCH`, and `TIME` joined a partial pair](V14-level-rewritten-in-several-places.md)
+- [V15: A throttle that had closed never opened while commits took over 275 ms](V15-throttle-never-reopened.md)
+- [V16: A delay of 100 ms was taken for a flood](V16-delay-taken-for-a-flood.md)
+- [V17: Requests with a long `TIMEOUT` that could not finish shut a node](V17-patient-requests-shut-a-node.md)
+- [V18: Large reads with a long `TIMEOUT` got other users' small reads refused](V18-patient-requests-starved-the-rest.md)
+- [V19: Connections held memory that no limit counted](V19-memory-that-was-not-counted.md)
+- [V20: A lane read a strong request's key after the server had reused its bytes](V20-key-used-after-its-reply.md)
+- [V21: A connection's bare strong commands queued with no bound (the rate is open)](V21-bare-strong-commands-queue.md)
+- [N20: Pipelined bare commands each waited a whole timeout for the same shard](N20-bare-waits-for-a-shard-added-up.md)
 - [F22: A replica that was behind looked ahead without a budget](F22-look-ahead-without-a-budget.md)
 - [F53: A blocked follower was refused a cursor that was still good](F53-blocked-follower-refused.md)
 - [T: The simulator panicked when one fault crashed a machine that another waited for](T-simulator-waited-for-a-crashed-disk.md)

@@ -69,6 +69,7 @@ type call struct {
 	charged  int
 	gathered int           // the memory charged besides, for the replies to some of several keys
 	readAt   time.Duration // on the server's clock; zero unless the call is for the backend
+	burst    uint64        // the number of the connection's, if the call is bare
 	queued   time.Duration // how long it may have been in the socket before that
 	pipeline *pipeline
 	watches  []*watch // that a WATCH is to fill in
@@ -96,7 +97,17 @@ func newCall(resp3 bool) *call {
 }
 
 func (c *call) recycle() {
-	if c.abandoned || cap(c.storage) > reusedBytes || cap(c.arguments) > reusedArguments {
+	if c.abandoned {
+		return
+	}
+	if overwritesRecycled {
+		storage := c.storage[:cap(c.storage)]
+		for index := range storage {
+			storage[index] = '?'
+		}
+	}
+	if cap(c.storage) > reusedBytes || cap(c.arguments) > reusedArguments {
+		*c = call{} // a pointer to it that the backend has yet to drop must not keep its reply, which is no longer paid for
 		return
 	}
 	clear(c.arguments)
@@ -132,8 +143,8 @@ func (c *call) overhead() (bytes int) {
 func (c *call) ownRequest(size int) {
 	request := &c.request
 	storage, arguments := c.storage, c.arguments
-	if request.Operation.Writes() {
-		// These bytes become stored data, so they are never reused.
+	kept := request.KeepsBytes()
+	if kept {
 		storage, arguments = make([]byte, 0, size), make([][]byte, 0, len(request.Arguments))
 	} else if cap(storage) < size {
 		storage = make([]byte, 0, max(size, reusedBytes/4))
@@ -148,7 +159,7 @@ func (c *call) ownRequest(size int) {
 		arguments = append(arguments, keep(argument))
 	}
 	request.Arguments = arguments
-	if !request.Operation.Writes() {
+	if !kept {
 		c.storage, c.arguments = storage, arguments
 	}
 }

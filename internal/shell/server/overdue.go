@@ -38,31 +38,6 @@ func (c *call) timeRepeat() (inTime bool) {
 	return c.request.Timeout > 0
 }
 
-// noteOutcome notes whether a bare call has waited in vain for the token that the held ones share. The mutex is held.
-func (s *session) noteOutcome(c *call) {
-	refusal := c.response.Error
-	if refusal == nil || refusal.Class != command.Behind {
-		return
-	}
-	if now := time.Since(c.pipeline.server.started); now-max(c.readAt, s.startedAt) > c.request.Timeout/2 {
-		s.behind, s.behindAt = refusal, now
-	}
-}
-
-// shareWait counts such a wait against a call that was held through it, or a pipeline's waits would add up.
-// It returns the same refusal if that leaves too little time. The mutex is held.
-func (s *session) shareWait(c *call) *command.Error {
-	if s.behindAt <= c.readAt || !c.request.NeedsPast() {
-		return nil
-	}
-	left := c.request.Timeout - (s.behindAt - c.readAt)
-	if left < shortGrace {
-		return s.behind
-	}
-	c.request.Timeout = left
-	return nil
-}
-
 // answerAtOnce returns the response to a read that has no time to wait for anything.
 func (c *call) answerAtOnce() command.Response {
 	if !c.request.Several {

@@ -111,6 +111,9 @@ func (c *connection) start(call *call) (err *command.Error) {
 			keys[index] = w.key
 		}
 		kept = c.watchesBeside(keys)
+		if err := c.chargeWatches(slices.Concat(kept, begun)); err != nil {
+			return err
+		}
 	}
 	wasWatching := call.behindWatch
 	if call.prefixed {
@@ -123,6 +126,33 @@ func (c *connection) start(call *call) (err *command.Error) {
 		c.transaction.watchRefused = c.transaction.watchRefused && wasWatching
 	}
 	return err
+}
+
+// chargeWatches takes memory for all of a connection's watches. They may last for as long as it does, so past its
+// allowance they leave a quarter of the node's memory for requests and replies.
+func (c *connection) chargeWatches(all []*watch) *command.Error {
+	const watchBytes = 224 // for a watch and its state
+	owed := -c.watchBytes
+	for _, w := range all {
+		owed += watchBytes + len(w.key)
+	}
+	if owed <= 0 {
+		return nil
+	}
+	scarce := c.server.memory.free.Load() < int64(c.server.config.Limits.TotalBytes/4+owed)
+	if (scarce && c.watchBytes+owed > allowanceBytes/2) || !c.pipeline.reserve(owed) {
+		return errNoMemory
+	}
+	c.watchBytes += owed
+	return nil
+}
+
+// releaseWatches gives that memory back once the connection has no watch.
+func (c *connection) releaseWatches() {
+	if c.watchBytes > 0 && len(c.transaction.watches) == 0 {
+		c.pipeline.release(c.watchBytes)
+		c.watchBytes = 0
+	}
 }
 
 // isWatching reports whether the connection has a watch that did not fail. It waits for the answer to every WATCH.

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+)
+
+// startHolding answers at once, but for the keys that begin with "first" or "marker".
+func startHolding(t *testing.T) (*peer, chan Call) {
+	held := make(chan Call, 4)
+	return start(t, Limits{}, func(call Call) {
+		if key := string(call.Request.Key); strings.HasPrefix(key, "first") || key == "marker" {
+			held <- call
+		} else {
+			describe(call)
+		}
+	}).dial(), held
+}
+
+func TestABareStrongCommandsTimeRunsFromItsArrival(t *testing.T) {
+	t.Parallel()
+	client, held := startHolding(t)
+	client.send("SET first v NX", "SET batch v NX", "CAUSAL - GET marker")
+	calls := []Call{<-held, <-held}
+	time.Sleep(2 * burstTime)
+	client.send("SET lock v NX", "GET k", "CAUSAL - GET marker")
+	calls = append(calls, <-held)
+	time.Sleep(defaultTimeout / 2)
+	for _, call := range calls {
+		describe(call)
+	}
+	client.expect("STRONG first…", "STRONG batch[v] past=1 once= 2s", "[CAUSAL marker…")
+	client.expect("(error) OVERLOADED not run…", "CAUSAL k[] past=2 once= 2s", "[CAUSAL marker…")
+	client.script("SET lock v NX", "STRONG lock…")
+}
+
+func TestBareCommandsDoNotEachWaitOutTheSameShard(t *testing.T) {
+	for _, class := range []command.Class{command.NoQuorum, command.Unknown} {
+		t.Run(string(class), func(t *testing.T) {
+			t.Parallel()
+			client, held := startHolding(t)
+			// The tags are of different shards.
+			client.send("GET first{a}", "GET {a}", "SET {a} v", "GET {b}", "CAUSAL - GET marker")
+			calls := []Call{<-held, <-held}
+			time.Sleep(defaultTimeout)
+			for _, call := range calls {
+				call.Done(command.Response{Error: command.Errorf(class, "no answer")})
+			}
+			client.expect("(error) "+string(class)+"…", "(error) NOQUORUM…", "(error) NOQUORUM…", "CAUSAL {b}[] past=0 once= 250ms", "(error) …")
+			client.script("GET {a}", "CAUSAL {a}[] past=0 once= 2s")
+		})
+	}
+}
+
+func TestTheBackendIsToldWhenAPatientCallerLeaves(t *testing.T) {
+	client, held := startHolding(t)
+	client.send("STRONG - TIMEOUT 60000 MGET first")
+	call := <-held
+	if call.Request.Abandoned() {
+		t.Error("its caller still waits")
+	}
+	client.Close()
+	for began := time.Now(); !call.Request.Abandoned(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatal("the hang-up went unnoticed")
+		}
+	}
+	describe(call)
+}
