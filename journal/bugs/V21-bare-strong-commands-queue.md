@@ -12,4 +12,4 @@
 
 **Cost.** Callers who send more than a connection can run now get `OVERLOADED`, where they got slow answers. A renewal can be refused too, so such a lock still needs a connection of its own.
 
-**Test.** `TestABareStrongCommandsTimeRunsFromItsArrival`.
+**Test.** `TestABareStrongCommandsTimeRunsFromItsArrival`. `TestOneConnectionRunsManyBareStrongCommandsASecond` shows what is open.

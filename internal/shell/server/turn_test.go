@@ -1,10 +1,13 @@
 package server
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/command"
 )
 
@@ -69,4 +72,16 @@ func TestTheBackendIsToldWhenAPatientCallerLeaves(t *testing.T) {
 		}
 	}
 	describe(call)
+}
+
+func TestOneConnectionRunsManyBareStrongCommandsASecond(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "V21", "OVERLOADED not run")
+	const roundTrip, callers = 50 * time.Millisecond, 100
+	client := start(t, Limits{}, func(call Call) { time.AfterFunc(roundTrip, func() { describe(call) }) }).dial()
+	for caller := range callers {
+		client.send(fmt.Sprint("SET limit:", caller, " v NX"))
+		time.Sleep(roundTrip / 5)
+	}
+	client.expect(slices.Repeat([]string{"STRONG limit:…"}, callers)...)
 }
