@@ -93,9 +93,13 @@ func (s *watchedStore) hung() bool {
 	return len(s.started) > 0 && s.clock.Since(s.started[0]) > s.stuckAfter+hungAfter
 }
 
+// SetReadsHung says whether the disk has left a read unanswered for seconds. It then counts as hung, though its writes
+// may work. The host times that, since a lane cannot tell a read that hangs from one that waits its turn.
+func (n *Node) SetReadsHung(hung bool) { n.amend(func(o *orders) { o.readsHung = hung }) }
+
 // noteDisks runs at ticks, and also as writes end. A node that still counted as hung would not acknowledge them.
 func (n *Node) noteDisks() {
-	n.Peers.SetHung(slices.ContainsFunc(n.disks[:], (*watchedStore).hung))
+	n.Peers.SetHung(n.orders.readsHung || slices.ContainsFunc(n.disks[:], (*watchedStore).hung))
 	n.Peers.SetDiskDelay(n.disks[0].delay())
 }
 
@@ -107,6 +111,8 @@ func (n *Node) complaint() string {
 		}
 	}
 	switch {
+	case n.orders.readsHung:
+		return "reads of its disk are stuck"
 	case n.Retiring:
 		return "it is stopping"
 	case n.orders.diskFull:

@@ -28,7 +28,7 @@ type orders struct {
 	retiringSince time.Duration
 
 	diskFull, diskExhausted, diskSpent, diskBare, diskCramped bool
-	diskBehind, diskRoomy                                     bool
+	diskBehind, diskRoomy, readsHung                          bool
 }
 
 func newOrders() *orders {

@@ -90,7 +90,7 @@ type Disk struct {
 	UnwrittenBytes int64 `json:"unwritten_bytes"`
 	// Sublevels is how many of the state store's newest files a search may have to try.
 	Sublevels int `json:"sublevels"`
-	// HungMilliseconds is how long a write has waited with no answer at all from the disk.
+	// HungMilliseconds is how long a write has waited with no answer at all from the disk, or a read for its own.
 	HungMilliseconds int64 `json:"hung_ms"`
 }
 

@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// hangTimeout is how long a disk may leave a write unanswered before its node withdraws.
+// hangTimeout is how long a disk may leave a write or a read unanswered before its node withdraws.
 const hangTimeout = 20 * time.Second
+
+// readsHungAfter is when the core is told of such a read. It times its writes itself, and gives the log's about as long.
+const readsHungAfter = 3 * time.Second
 
 // progressFunc is pebblestore.Store.Progress.
 type progressFunc func() (waiting bool, answers uint64)
@@ -19,6 +22,7 @@ type progressFunc func() (waiting bool, answers uint64)
 // is an ordinary partition. It does not exit: that can itself hang, and nobody could then ask it why.
 type diskWatchdog struct {
 	longest atomic.Int64 // the longest of the stores' hangs, as a time.Duration
+	reading atomic.Int64 // the same for a read
 	stores  [2]struct {  // only for the caller of tick
 		answers uint64
 		hungFor time.Duration
@@ -43,15 +47,26 @@ func (w *diskWatchdog) tick(log, state progressFunc) {
 	w.longest.Store(int64(longest))
 }
 
-func (w *diskWatchdog) hungFor() time.Duration { return time.Duration(w.longest.Load()) }
+// tickReads takes the number of ticks for which a read has been unanswered.
+func (w *diskWatchdog) tickReads(looks int) { w.reading.Store(int64(looks) * int64(watchInterval)) }
+
+func (w *diskWatchdog) readsHung() bool { return time.Duration(w.reading.Load()) >= readsHungAfter }
+
+func (w *diskWatchdog) hungFor() time.Duration {
+	return time.Duration(max(w.longest.Load(), w.reading.Load()))
+}
 
 func (w *diskWatchdog) withdrawn() bool { return w.hungFor() >= hangTimeout }
 
 // watchForHang does nothing that could wait for the disk.
 func (h *host) watchForHang(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
-		wasWithdrawn := h.watchdog.withdrawn()
+		wasWithdrawn, readsWereHung := h.watchdog.withdrawn(), h.watchdog.readsHung()
 		h.watchdog.tick(h.log.Progress, h.state.Progress)
+		h.watchdog.tickReads(max(h.log.WatchReads(), h.state.WatchReads()))
+		if h.watchdog.readsHung() != readsWereHung {
+			go h.loop.run(func() { h.core.SetReadsHung(h.watchdog.readsHung()) })
+		}
 		switch withdrawn := h.watchdog.withdrawn(); {
 		case withdrawn && !wasWithdrawn:
 			h.Logger.Error("the disk has hung; withdrawing from peers and clients until it answers", "after", hangTimeout)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
@@ -16,6 +15,7 @@ import (
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/shell/transport"
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 const (
@@ -78,7 +78,7 @@ func (h *host) loadIdentity() (*identity.Identity, error) {
 	stored, err := identity.Load(h.Folder, h.Name)
 	spare, spareErr := identity.Load(h.inStores(""), h.Name)
 	for _, failure := range [...]error{err, spareErr} {
-		madeUpFor := errors.Is(failure, syscall.EIO) && (stored != nil || spare != nil)
+		madeUpFor := patient.Unreadable(failure) && (stored != nil || spare != nil)
 		if failure != nil && !errors.Is(failure, identity.ErrDamaged) && !madeUpFor {
 			return nil, failure
 		}

@@ -113,7 +113,7 @@ func (s scrape) disk(report admin.Report) {
 	s.gauge("disk_sublevels", "The newest files of the state that wait for a merge. Past 40, merging is behind.",
 		float64(report.Disk.Sublevels))
 	s.gauge("disk_unwritten_bytes", "Writes that are queued and not yet durable.", float64(report.Disk.UnwrittenBytes))
-	s.gauge("disk_hung_seconds", "How long a write has waited with no answer from the disk.",
+	s.gauge("disk_hung_seconds", "How long a write or a read has waited with no answer from the disk.",
 		float64(report.Disk.HungMilliseconds)/1e3)
 	if !report.Erasure.Deadline.IsZero() {
 		s.gauge("erasure_overdue", "1 if the node's files may have values that were deleted more than erase_within ago.", truth(report.Erasure.Overdue))

@@ -249,6 +249,9 @@ func (s *Store) Progress() (waiting bool, answers uint64) {
 	return s.committing.Load(), s.patient.Answers()
 }
 
+// WatchReads is that of patient.FS.
+func (s *Store) WatchReads() (looks int) { return s.patient.WatchReads() }
+
 // Commits returns how many commits there have been, and how long they took in all.
 func (s *Store) Commits() (count uint64, took time.Duration) {
 	return s.commits.Load(), time.Duration(s.commitTime.Load())

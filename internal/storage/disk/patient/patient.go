@@ -28,6 +28,7 @@ type FS struct {
 	logger     *slog.Logger
 	fail       func(error)
 	probing    sync.Mutex
+	reads      openReads
 	waiting    atomic.Int32
 	answers    atomic.Uint64 // writes and syncs that the disk has finished, or refused for lack of space
 }

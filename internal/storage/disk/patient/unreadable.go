@@ -3,6 +3,7 @@ package patient
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,17 +21,35 @@ const (
 )
 
 func (p *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := p.FS.Open(name, options...)
-	if err != nil {
+	var file vfs.File
+	if err := p.Reread(name, func() (err error) { file, err = p.FS.Open(name, options...); return err }); err != nil {
 		return nil, err
 	}
 	return rereadFile{file, name, p}, nil
 }
 
+// Stat, like Open, reads the file's inode, which may be in a bad sector too.
+func (p *FS) Stat(name string) (info vfs.FileInfo, err error) {
+	err = p.Reread(name, func() error { info, err = p.FS.Stat(name); return err })
+	return info, err
+}
+
+func (p *FS) List(folder string) (names []string, err error) {
+	err = p.Reread(folder, func() error { names, err = p.FS.List(folder); return err })
+	return names, err
+}
+
+// Unreadable reports whether an error is the disk's, and not a fault in the request or a lack in the process.
+func Unreadable(err error) bool {
+	number, found := errors.AsType[syscall.Errno](err)
+	return found && slices.Contains(deviceErrors, number)
+}
+
 // Reread tells a bad sector, which is damage, from a disk that fails as a whole or only for a moment, which is not.
 func (p *FS) Reread(name string, attempt func() error) error {
+	defer p.BeginRead().End()
 	err := attempt()
-	for tries := 1; errors.Is(err, syscall.EIO); tries++ {
+	for tries := 1; err != nil && Unreadable(err); tries++ {
 		if tries == mostReadTries {
 			return fmt.Errorf("%w: part of %s cannot be read: %w", disk.ErrDamaged, name, err)
 		}

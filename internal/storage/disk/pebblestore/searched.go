@@ -103,6 +103,7 @@ func (f *searchedFile) Prefetch(offset, length int64) error {
 		return f.File.Prefetch(offset, length)
 	}
 	f.scanned.Store(true)
+	defer f.patient.BeginRead().End()
 	return f.searching.ahead.fill(f, offset, int(length))
 }
 

@@ -192,6 +192,9 @@ func (s *Store) Progress() (waiting bool, answers uint64) {
 	return s.committing.Load(), s.patient.Answers()
 }
 
+// WatchReads is that of patient.FS.
+func (s *Store) WatchReads() (looks int) { return s.patient.WatchReads() }
+
 func (s *Store) commitQueued() {
 	defer close(s.finished)
 	var callbacks []func()

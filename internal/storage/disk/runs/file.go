@@ -132,6 +132,7 @@ func (f *file) read(buffer []byte, offset int64, size int) (content []byte, err 
 		}
 		return buffer[:size], err
 	}
+	defer f.folder.files.BeginRead().End()
 	content, err = direct.Fill(f.descriptor, buffer, offset, size)
 	if err == nil {
 		return content, nil

@@ -21,6 +21,11 @@ func (s *Store) Progress() (waiting bool, answers uint64) {
 	return waiting || s.preparing > 0, answers + s.folder.files.Answers()
 }
 
+// WatchReads is that of patient.FS.
+func (s *Store) WatchReads() (looks int) {
+	return max(s.pebble.WatchReads(), s.folder.files.WatchReads())
+}
+
 // Bytes returns about how much of the disk the store takes.
 func (s *Store) Bytes() int64 { return s.pebble.Bytes() + s.folder.bytes.Load() }
 
