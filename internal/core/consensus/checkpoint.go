@@ -300,6 +300,9 @@ func (g *Group) truncateLog() {
 	if g.Peers.Room(g.self) != peers.Ample {
 		limit = g.LogBytes / shortLogShare
 	}
+	if g.MostLogBytes != 0 {
+		limit = min(limit, g.MostLogBytes)
+	}
 	// Raft hears that entries have been applied only a whole message at a time, and reads the rest when it campaigns.
 	saved := c.saved
 	if g.member.raft != nil {

@@ -121,6 +121,8 @@ type Host struct {
 	LogBytes           int // kept for a lagging member, which past this gets a snapshot
 	ChunkBytes         int // of entries or rows in one message
 	CheckpointInterval time.Duration
+	// MostLogBytes, unless zero, bounds what a log keeps for such a member even during a snapshot, since the disk is short of room.
+	MostLogBytes int
 	// These are as in node.Limits.
 	ArchiveBytes    int64
 	DownloadsAtOnce int

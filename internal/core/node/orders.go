@@ -27,6 +27,8 @@ type orders struct {
 	operatorClock hlc.Timestamp
 	retiringSince time.Duration
 
+	mostLogBytes int
+
 	diskFull, diskExhausted, diskSpent, diskBare, diskCramped bool
 	diskBehind, diskRoomy, readsHung                          bool
 }
@@ -67,6 +69,7 @@ func (n *Node) followOrders() {
 	n.Retiring = latest.retiring
 	n.DiskCramped = latest.diskCramped
 	n.DiskRoomy = latest.diskRoomy
+	n.MostLogBytes = latest.mostLogBytes
 	n.Clock.Observe(latest.operatorClock)
 	n.Peers.SetRoom(latest.room())
 }
@@ -107,6 +110,9 @@ func (n *Node) SetDiskCramped(cramped bool) { n.amend(func(o *orders) { o.diskCr
 
 // SetDiskRoomy says whether the disk has room for backlogs beyond Limits.BacklogBytes. At first it has not.
 func (n *Node) SetDiskRoomy(roomy bool) { n.amend(func(o *orders) { o.diskRoomy = roomy }) }
+
+// SetMostLogBytes bounds what each log keeps for a member that lags, whatever the reason. Zero lifts the bound.
+func (n *Node) SetMostLogBytes(most int) { n.amend(func(o *orders) { o.mostLogBytes = most }) }
 
 // Strike lets blocked groups go on without a silent machine, accepting the
 // loss of writes that only it still holds. It lasts until that machine is heard from, and covers nothing that the machine

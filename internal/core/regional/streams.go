@@ -150,10 +150,19 @@ func (s *streams) InMemory(origin hlc.Region, after hlc.Timestamp) bool {
 }
 
 // TrimPoint returns how far an origin's queue must be trimmed to fit in limit bytes, but looks no further than latest.
+// It reads only the first of a large excess, which may be most of a disk, and takes the rest to be spread evenly in time.
+// If that trims too little, the next call goes on.
 func (s *streams) TrimPoint(origin hlc.Region, limit uint64, latest hlc.Timestamp) (through hlc.Timestamp) {
-	size := s.queues[origin].Size()
-	s.queues[origin].Read(0, func(stamp hlc.Timestamp, record []byte) bool {
+	const mostRead = 256 << 10
+	queue := s.queues[origin]
+	size := queue.Size()
+	queue.Read(0, func(stamp hlc.Timestamp, record []byte) bool {
 		if size <= limit || stamp > latest {
+			return false
+		}
+		if queue.Size()-size >= mostRead {
+			excess := float64(size-limit) / float64(size)
+			through = min(latest, stamp+hlc.Timestamp(excess*float64(queue.Last()-stamp)))
 			return false
 		}
 		through, size = stamp, size-uint64(len(record))

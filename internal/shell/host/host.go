@@ -278,7 +278,8 @@ func (h *host) live(ctx context.Context) error {
 func (h *host) startCore(cluster *identity.Identity) error {
 	limits := node.DefaultLimits()
 	limits.CacheBytes = h.caches.keyBytes
-	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, limits.BacklogBytes)
+	fitting := h.measureDisk().mostBacklogBytes(shardsPerNode(cluster.Map, h.self), limits.BacklogBytes)
+	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, fitting)
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
 	limits.Braids = braids()
 	limits.InSyncSets = inSyncSets()

@@ -57,11 +57,14 @@ func (h *host) watchMemento(ctx context.Context) {
 
 func (h *host) watchDisk(ctx context.Context) {
 	var exhausted, spent, bare, cramped, behind, roomy atomic.Bool
+	var mostLog atomic.Int64
+	var squeeze squeeze
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
 		h.convertWhenAllowed()
 		usage := h.measureDisk()
 		full := usage.full(h.diskFull.Load())
-		if full {
+		squeezed, sheds := squeeze.tick(usage.roomy())
+		if full || sheds {
 			h.log.Reclaim()
 			h.state.Reclaim()
 		} else {
@@ -73,8 +76,11 @@ func (h *host) watchDisk(ctx context.Context) {
 		if now := usage.cramped(); cramped.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskCramped(cramped.Load()) })
 		}
-		if now := h.Config.BacklogKiB == 0 && usage.roomy(); roomy.Swap(now) != now {
+		if now := h.Config.BacklogKiB == 0 && !squeezed; roomy.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskRoomy(roomy.Load()) })
+		}
+		if now := usage.mostLogBytes(shardsPerNode(h.layout.Load(), h.self)); mostLog.Swap(now) != now {
+			go h.loop.run(func() { h.core.SetMostLogBytes(int(mostLog.Load())) })
 		}
 		if now := usage.exhausted(); exhausted.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskExhausted(exhausted.Load()) })
@@ -109,6 +115,7 @@ func (h *host) measureDisk() diskUsage {
 		unwrittenBytes: h.log.QueuedBytes() + h.state.QueuedBytes(),
 		storedBytes:    h.log.Bytes() + h.state.Bytes(),
 		stateBytes:     h.state.Bytes(),
+		runBytes:       h.state.RunBytes(),
 		sublevels:      h.state.Shape().Sublevels,
 		refusing:       h.log.OutOfSpace() || h.state.OutOfSpace(),
 	}
@@ -127,32 +134,43 @@ type diskUsage struct {
 	freeBytes, totalBytes, unwrittenBytes, storedBytes, stateBytes int64
 	refusing                                                       bool // the disk itself, perhaps for a quota
 	sublevels                                                      int
+	runBytes                                                       int64 // of stateBytes
 }
 
-// reserve is at least twice what a compaction can need, since other regions' writes may take half of it.
-func (u diskUsage) reserve() int64 {
-	return min(u.totalBytes, max(min(reserveBytes, u.totalBytes/10), min(u.storedBytes*2/3, mostReserveBytes), 2*min(u.stateBytes, compactionBytes)))
+// reserve is the room that clients' writes must leave. On a small disk it is twice the state, which also holds what
+// has been acknowledged and has yet to reach that: the next checkpoint, and the other regions' writes.
+func (u diskUsage) reserve() int64 { return u.reserveFor(min(u.stateBytes, compactionBytes)) }
+
+// workingRoom is the part of the reserve that the stores need in order to free space.
+func (u diskUsage) workingRoom() int64 { return u.reserveFor(u.compaction()) }
+
+// reserveFor is at least twice what a compaction can need, since other regions' writes may take half of it.
+func (u diskUsage) reserveFor(compaction int64) int64 {
+	return min(u.totalBytes, max(min(reserveBytes, u.totalBytes/10), min(u.storedBytes*2/3, mostReserveBytes), 2*compaction))
 }
 
-// exhausted means that other regions' writes must wait too. They get half of the reserve, since
+// compaction is the most that one can write. It leaves out the runs, whose merges free their input in small steps.
+func (u diskUsage) compaction() int64 { return min(max(0, u.stateBytes-u.runBytes), compactionBytes) }
+
+// exhausted means that other regions' writes must wait too. They get half of the working room, since
 // two regions that are both full of backlog for each other can free it only by taking some in.
 // On a small disk they get less, so that it is exhausted before it is cramped, and can still go on in step.
 func (u diskUsage) exhausted() bool {
-	return u.freeBytes < max(u.reserve()/2, min(u.reserve()*3/4, min(u.stateBytes, compactionBytes)*3/2))
+	return u.freeBytes < max(u.workingRoom()/2, min(u.workingRoom()*3/4, u.compaction()*3/2))
 }
 
 // cramped means that a compaction might not fit if other regions' writes took a little more.
-func (u diskUsage) cramped() bool { return u.freeBytes < min(u.stateBytes, compactionBytes)*5/4 }
+func (u diskUsage) cramped() bool { return u.freeBytes < u.compaction()*5/4 }
 
 // roomy means that backlogs may go on growing. What it leaves is for the heal, in which the spans lie beside them, and
 // for the followers, whose disks a leader does not see until they are full.
 func (u diskUsage) roomy() bool { return u.freeBytes > max(u.totalBytes/4, 2*u.reserve()) }
 
 // spent means that the node must not even catch up for a shard that needs it.
-func (u diskUsage) spent() bool { return u.freeBytes < u.reserve()/4 }
+func (u diskUsage) spent() bool { return u.freeBytes < u.workingRoom()/4 }
 
 // bare means that it must not even catch up with a strong log that its region needs in order to recover.
-func (u diskUsage) bare() bool { return u.freeBytes < u.reserve()/8 }
+func (u diskUsage) bare() bool { return u.freeBytes < u.workingRoom()/8 }
 
 // full asks for more room to resume than to go on, so that the answer does not flap.
 func (u diskUsage) full(wasFull bool) bool {

@@ -29,6 +29,9 @@ func (s *Store) WatchReads() (looks int) {
 // Bytes returns about how much of the disk the store takes.
 func (s *Store) Bytes() int64 { return s.pebble.Bytes() + s.folder.bytes.Load() }
 
+// RunBytes returns how much of that is in runs.
+func (s *Store) RunBytes() int64 { return s.folder.bytes.Load() }
+
 // SpanBytes returns about how much of the disk a span takes. It may read the disk.
 func (s *Store) SpanBytes(span disk.Span) uint64 {
 	total := s.pebble.SpanBytes(span)
