@@ -63,8 +63,10 @@ type Poll struct {
 
 // anchored reports whether the group cannot have moved on without these members, if they are in every quorum.
 // It moves without a quorum of them only if all of that quorum was struck, with the word that it was not running.
+// That cannot be true of a member that has stayed up. Nor of one that is on a local disk, which a struck machine must not start on.
 func (p Poll) anchored(participants []*Member) bool {
-	return p.HearsMost && slices.ContainsFunc(participants, func(m *Member) bool { return m.Disk == Proven && !m.Interrupted })
+	neverGivenUp := func(m *Member) bool { return m.Disk == Proven && (!m.Interrupted || m.MustWrite) }
+	return p.HearsMost && slices.ContainsFunc(participants, neverGivenUp)
 }
 
 // Action is what a group without a leader should do.
