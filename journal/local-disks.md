@@ -26,7 +26,7 @@ A model that only let simulated mementos outlast a reboot had suggested that lit
 | The wrong volume is attached for a while, votes in the strong logs, and the right one returns with its row | A declared machine takes a new life on an empty or older disk, so the others refute the first as they do an earlier host. An independent test showed that a copy which the memento proves needs one too |
 | A process that was resumed from a snapshot of memory blanks its mementos, which now looks like a mere reboot | It marks them void |
 
-The row also names the host, and the inode and birth time of the log's folder. So the likeliest false declaration, a folder that is restored with `cp` or `tar`, does no harm.
+The row also names the host, and a [seal](bugs/D4-files-put-back.md) in the log's folder. So the likeliest false declaration, a folder that is restored with `cp` or `tar`, does no harm.
 The device's number is left out, since it can change at a reboot.
 
 ## What it cannot see

@@ -250,6 +250,13 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [C15b: a reload could lock out every admin](C15b-reload-without-an-admin.md)
 - [C15c: an archive of 8 KB took 1.4 GB to check](C15c-small-archive.md)
 - [C15d: a truncated memento killed its node, and a deleted one went unnoticed](C15d-harmed-memento.md)
+- [D1: A medium error restarted its node for ever](D1-medium-error.md)
+- [D2: A disk whose reads hung went unnoticed](D2-hung-reads.md)
+- [D3: Local disks served with a time that was behind by the outage](D3-time-behind-by-an-outage.md)
+- [D4: Files that were put back into a local disk's folder were believed](D4-files-put-back.md)
+- [D5: An absent region filled the others' small disks](D5-backlogs-filled-small-disks.md)
+- [D6: Small disks that plain writes had filled refused deletions](D6-small-disks-refused-deletions.md)
+- [D7: A shard on local disks waited for a machine that had never held it](D7-waited-for-a-stranger.md)
 - [C15e: a sector that always failed restarted its node for ever](C15e-bad-sector.md)
 - [C16: encodings had changed under the same format numbers](C16-formats-not-raised.md)
 - [C17: strong reads filed all of their keys' ids again, until every node refused writes](C17-receipts-filed-again.md)

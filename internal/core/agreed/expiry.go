@@ -16,7 +16,7 @@ func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard
 	if m.version < version.Fourth {
 		passed = m.clock.Add(-regional.LeaseLength)
 	}
-	m.outcome.Awaited = evaluate.Premature(record, c.Lifetime, m.clock, passed)
+	m.outcome.Awaited = max(evaluate.Premature(record, c.Lifetime, m.clock, passed), evaluate.Doubtful(record, m.reading, m.version))
 	if m.outcome.Awaited != 0 {
 		m.outcome.Deferred = true
 		return false

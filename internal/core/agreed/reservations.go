@@ -54,6 +54,9 @@ func (m *Machine) ageReservations(term uint64, leaderClock hlc.Timestamp, elapse
 		m.term, m.book.AgedTo = term, m.reading.Earliest
 	case m.book.AgedTo != 0: // the time before this term counts once a leader is sure of it
 		m.book.AgedTo = m.book.AgedTo.Add(elapsed.Round(time.Microsecond))
+		if m.version >= version.Sixth && m.reading.Earliest > m.book.AgedTo { // or as far as it has counted the outage
+			betweenLeaders, m.book.AgedTo = m.reading.Earliest.Sub(m.book.AgedTo), m.reading.Earliest
+		}
 	}
 	m.book.Age(elapsed, max(0, betweenLeaders))
 }

@@ -90,6 +90,7 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 	for _, key := range t.keys {
 		record := inHand.turnTo(key)
 		m.outcome.Awaited = max(m.outcome.Awaited, evaluate.Premature(record, command.Lifetime{}, t.end, m.reading.Earliest))
+		m.outcome.Awaited = max(m.outcome.Awaited, evaluate.Doubtful(record, m.reading, m.version))
 		timeless = timeless && !record.HasHadDeadline()
 		t.members = append(t.members, memberOf(key, record))
 	}

@@ -363,6 +363,7 @@ func (n *Node) tick() {
 	n.noteDisks()
 	n.tickLoad()
 	n.Peers.Tick(n.complaint())
+	n.tickOutage()
 	n.tickReckonings()
 	for dead := range n.Struck {
 		if n.Peers.Alive(dead) {

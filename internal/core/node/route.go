@@ -200,7 +200,11 @@ func (n *Node) mayReadAtOnce(held *replica.Replica, request *command.Request) bo
 
 // serveHere gives a call to this node's replica, or says why another must have it.
 func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *command.Error) {
-	if held := n.Replica(shard); held == nil || !(n.keepsForBraid(c, held) || held.Serve(c)) {
+	held := n.Replica(shard)
+	if held != nil && n.awaitsTime(c, held) {
+		return errCountingOutage
+	}
+	if held == nil || !(n.keepsForBraid(c, held) || held.Serve(c)) {
 		return errNoReplica
 	}
 	return nil

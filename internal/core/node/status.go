@@ -47,6 +47,8 @@ func (n *Node) Status() status.Node {
 		InProgress: n.inProgress, Blocked: n.blocking.count,
 		SyncMicroseconds: map[string]int64{}, Counters: maps.Clone(n.Counters),
 	}
+	now := n.Clock.Reading()
+	report.TimeDoubtMilliseconds = now.Latest.Sub(now.Earliest).Milliseconds()
 	report.Counters["keys read by the core"] = uint64(n.Cache.Waits())
 	report.Counters["keys fetched"] = uint64(n.Cache.Fetched())
 	if n.Owns(directory.Shard) {

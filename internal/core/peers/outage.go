@@ -149,7 +149,7 @@ func (p *Peers) JudgeClock(operator hlc.Timestamp) (confirmed hlc.Timestamp, ahe
 	} else {
 		confirmed = min(confirmed, reading.Earliest)
 	}
-	fastest := reading.Latest
+	fastest := reading.Latest - hlc.Timestamp(node.time.unwitnessed.allowance)
 	for _, wall := range node.wallsHeard().highs {
 		fastest = max(fastest, wall.at(now))
 	}

@@ -18,6 +18,7 @@ import (
 //     What they had gained before the outage does not count, nor what any machine that has not rebooted knows to be too much.
 //     A node whose disk is empty or old cannot tell that. So all say what they recall (outage.go).
 //  4. Until then timestamps follow the lower bound, and lifetimes count from an upper one (hlc.Reading).
+//     Shards on local disks serve meanwhile, and so must raise the lower bound without a witness (unwitnessed.go).
 //  5. If timestamps get far ahead all the same, it follows them. Otherwise nothing would expire until it caught up.
 
 const (
@@ -99,6 +100,7 @@ type timekeeping struct {
 	calibratedAt time.Duration
 	lead         wallsLead
 	recalled     recollection
+	unwitnessed  unwitnessed
 	operator     bounds                   // the clock that came with an operator's word, if any has
 	struck       map[topology.NodeID]bool // by an operator; never changed in place
 	walls, times poll                     // reused from one tick to the next
@@ -155,6 +157,8 @@ func (p *knowledge) calibrate() {
 	walls := p.pollWalls()
 	kept, sure := offsetOf(p.clock.Physical(), now), p.clock.Reading().Sure
 	var told bounds
+	var behind bool
+	t.unwitnessed.allowance = 0
 	if sure {
 		if kept = p.steer(kept, walls); walls.known {
 			t.lead = wallsLead{walls.clamp(kept) - kept, kept.at(now)}
@@ -164,7 +168,9 @@ func (p *knowledge) calibrate() {
 		if sure = told.known && told.high-told.low <= micros(sureWithin); sure {
 			told.low = told.estimate(p.vitals.wall.low)
 		}
-		kept = max(kept, told.low)
+		if kept = max(kept, told.low); !told.known {
+			kept, behind = p.countOutage(kept)
+		}
 	}
 	kept = max(kept, offsetOf(p.clock.Latest(), now)-micros(longestLead))
 
@@ -173,7 +179,7 @@ func (p *knowledge) calibrate() {
 		latest = max(kept, told.high)
 	}
 	date := p.date(latest, walls, sure)
-	reading := hlc.Reading{Earliest: kept.at(now), Latest: latest.at(now), Sure: sure, Lead: latest.at(now).Sub(date.at(now))}
+	reading := hlc.Reading{Earliest: kept.at(now), Latest: latest.at(now), Sure: sure, Behind: behind, Lead: latest.at(now).Sub(date.at(now))}
 	if !sure {
 		apparent := min(date, latest)
 		if recalled := p.pollRecalled().median(); recalled.known {
@@ -231,6 +237,7 @@ func (p *knowledge) askTime(kept offset, walls bounds) bounds {
 	if walls.known {
 		guess.high = p.latestBy(walls)
 	}
+	guess.high = p.allowForOutage(kept, guess.high)
 	// Here it is too low a bound that would shorten lifetimes. So what the wall clocks had gained stays in, since
 	// a reboot may have set them right, and of several uptimes the greatest counts.
 	if uptimes := p.pollUptimes(); len(uptimes) > 0 {

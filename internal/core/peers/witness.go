@@ -12,8 +12,8 @@ import (
 // Any machine that has yet to be heard may know better: it may still be running, or not have rebooted, or have a later disk.
 // So wall clocks count an outage only with a witness. Until there is one, no lifetime ends by them.
 //
-// None begins either, which matters if the clocks have fallen behind. That needs no rule here: logs whose members
-// have all rebooted wait for every machine too, or for the same two words of an operator (consensus/recovery).
+// None begins either, which matters if the clocks have fallen behind: logs whose members have all rebooted wait for every
+// machine too, or for the same two words of an operator (consensus/recovery). Logs on local disks do not (unwitnessed.go).
 
 // A witness is a reason to believe that no machine which is still unheard knows the time better.
 type witness uint8

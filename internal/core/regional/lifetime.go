@@ -17,5 +17,5 @@ func (m *Machine) timeLifetime(record *table.Record, c *command.Command) (ready 
 	if c.Operation != command.ImportDeadline { // whose date is by the cluster's time already
 		c.Lifetime = c.Lifetime.By(m.reading, stamp)
 	}
-	return evaluate.Premature(record, c.Lifetime, stamp, m.reading.Earliest) == 0
+	return evaluate.Premature(record, c.Lifetime, stamp, m.reading.Earliest) == 0 && evaluate.Doubtful(record, m.reading, m.version) == 0
 }

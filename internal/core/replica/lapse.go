@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -12,7 +13,10 @@ import (
 // fetchLead is how long before its deadline a key is sent for.
 const fetchLead = 200 * time.Millisecond
 
-var errExpiring = command.Errorf(command.Behind, "this key is just expiring; retry")
+var (
+	errExpiring    = command.Errorf(command.Behind, "this key is just expiring; retry")
+	errTimeInDoubt = command.Errorf(command.NoQuorum, "this key may have expired while its replicas were off, and they cannot tell yet; retry, or run tidemark status")
+)
 
 // marker has deadlines marked as lapsed (rule 3 in evaluate/expiry.go).
 //
@@ -70,12 +74,25 @@ func (m *marker) tick() {
 	m.restAfter(&m.pace, round, now.Sub(earliest))
 }
 
-// awaitDeadline has a strong write sent again once a deadline has come.
+// awaitDeadline has a write sent again once a deadline has come.
 func (r *Replica) awaitDeadline(c *Call, deadline hlc.Timestamp) {
-	r.when(c, func() { c.Reroute(c, errExpiring) }, func() *command.Error {
+	reason := errExpiring
+	if !r.Clock.Reading().Sure {
+		reason = errTimeInDoubt
+	}
+	r.when(c, func() { c.Reroute(c, reason) }, func() *command.Error {
 		if r.expiryTime() < deadline {
-			return errExpiring
+			return reason
 		}
 		return nil
 	})
+}
+
+// sendWriteAgain is sendAgain for a weaker write, which may have been put off since its key's deadline is in doubt.
+func (r *Replica) sendWriteAgain(c *Call) {
+	if deadline := evaluate.Doubtful(r.regional.Table().Known(c.Key), r.Clock.Reading(), r.Peers.Version()); deadline != 0 {
+		r.awaitDeadline(c, deadline)
+	} else {
+		r.sendAgain(c)
+	}
 }

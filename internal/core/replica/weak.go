@@ -382,7 +382,7 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 		case outcome.Unheard != 0:
 			r.serveWhenHeard(c, outcome.Unheard)
 		case outcome.Deferred:
-			r.sendAgain(c)
+			r.sendWriteAgain(c)
 		case outcome.Crowded:
 			r.awaitCollection(c)
 		case outcome.Refused:

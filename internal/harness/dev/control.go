@@ -16,7 +16,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/sys/durable"
-	"github.com/quayside/tidemark/internal/sys/memento"
 )
 
 // FaultUsage lists the faults.
@@ -31,7 +30,7 @@ const FaultUsage = `  cut REGION [OTHER]   cut a region off from both others, or
   pause NODE 500ms     SIGSTOP, then SIGCONT
   stop NODE            SIGTERM: the node hands over what it leads, and exits
   kill NODE            SIGKILL
-  crash NODE           the same, and the node loses its memento, as it would with its power
+  crash NODE           the same, and its machine reboots: it loses its memento and its uptime
   start NODE           start a node on whatever its data folder now holds`
 
 const maxControlBytes = 64 << 10
@@ -168,7 +167,7 @@ func (c *Cluster) injectAt(verb, name string, duration time.Duration) error {
 			running.kill()
 		}
 		if verb == "crash" {
-			return memento.Forget(c.id, name)
+			return c.reboot(name)
 		}
 	case "pause":
 		if running == nil {

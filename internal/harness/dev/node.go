@@ -50,6 +50,7 @@ func RunNode(ctx context.Context, dir, name string, logger *slog.Logger, queue *
 	} else if cluster == nil {
 		return fmt.Errorf("%s has lost its %s; restart `tidemark dev`", dir, identity.FileName)
 	}
+	injector := faults.NewInjector(board, cluster.Map.Nodes, cluster.Map.Find(name))
 	return host.Run(ctx, host.Options{
 		Config:       settings,
 		Name:         name,
@@ -57,7 +58,7 @@ func RunNode(ctx context.Context, dir, name string, logger *slog.Logger, queue *
 		Logger:       logger,
 		LogQueue:     queue,
 		Identity:     cluster,
-		Surroundings: faults.NewInjector(board, cluster.Map.Nodes, cluster.Map.Find(name)),
+		Surroundings: surroundings{injector, lastReboot(dir, name)},
 		Listening:    func() { lifeline.Write([]byte{1}) },
 	})
 }

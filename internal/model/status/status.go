@@ -41,8 +41,10 @@ type Node struct {
 	// has been silent. A time in which that wrote nothing before then does not count. It is zero when there is nothing to wait for.
 	BehindMilliseconds map[string]int64 `json:"behind_ms"`
 	// ClockErrorMilliseconds is how far the wall clock is ahead of the peers' clocks, beyond what the network's delay can explain.
-	ClockErrorMilliseconds int64     `json:"clock_error_ms"`
-	Replicas               []Replica `json:"replicas"`
+	ClockErrorMilliseconds int64 `json:"clock_error_ms"`
+	// TimeDoubtMilliseconds is how much later the cluster's time may be than the node is sure of, as after a power cut.
+	TimeDoubtMilliseconds int64     `json:"time_doubt_ms,omitempty"`
+	Replicas              []Replica `json:"replicas"`
 	// Leftovers lists the shards that have moved away, and whose copies are kept until their leaders let them go.
 	Leftovers []int `json:"leftovers,omitempty"`
 	// InProgress counts the requests that wait for something, a large one as several.

@@ -149,6 +149,13 @@ func (r *Report) Obstacle(level command.Level) string {
 	return ""
 }
 
+// servesInDoubt reports whether a local disk lets the node serve without knowing the time. Other disks wait, and say so.
+func (r *Report) servesInDoubt() bool {
+	const worryingMilliseconds = 2000
+	serves := slices.ContainsFunc(r.Replicas, func(replica status.Replica) bool { return replica.Serving })
+	return serves && r.LocalDisk && r.TimeDoubtMilliseconds > worryingMilliseconds
+}
+
 func (r *Report) resweeping() bool {
 	return slices.ContainsFunc(r.Replicas, func(replica status.Replica) bool { return replica.Resweeping })
 }

@@ -80,6 +80,8 @@ type Options struct {
 // Surroundings stands between a node and its network, clock and disk.
 type Surroundings interface {
 	Skew() time.Duration
+	// RebootedAt returns the computer's Uptime when this node's machine was last played to reboot, or zero.
+	RebootedAt() time.Duration
 	Reaches(peer topology.NodeID) bool
 	// Files returns the file system for the stores.
 	Files() vfs.FS
@@ -91,6 +93,7 @@ type Surroundings interface {
 type realWorld struct{}
 
 func (realWorld) Skew() time.Duration          { return 0 }
+func (realWorld) RebootedAt() time.Duration    { return 0 }
 func (realWorld) Reaches(topology.NodeID) bool { return true }
 func (realWorld) Files() vfs.FS                { return vfs.Default }
 
@@ -119,6 +122,7 @@ type host struct {
 	sizing    sync.Mutex
 
 	computer      hostid.Host
+	seal          *hostid.Seal // nil unless the disk is local
 	cores         int
 	lanesAskedFor int // zero for as many as suit the cores
 	lanes         []*lane
@@ -258,6 +262,7 @@ func (h *host) live(ctx context.Context) error {
 	go h.eraser.run(ctx)
 	go h.watchForHang(ctx)
 	go h.watchMemento(ctx)
+	go h.renewSeal(ctx)
 	go h.saveAddresses(ctx)
 	go h.watchForSuccessors(ctx)
 	h.Logger.Info("serving", "clients", h.addresses.Client, "peers", h.addresses.Peer, "cluster", cluster.ID, "lanes", len(h.lanes))

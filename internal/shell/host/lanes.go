@@ -98,7 +98,9 @@ func (h *host) startLanes(config node.Config) (err error) {
 	config.Post = func(index int, event func()) { h.lanes[index].loop.post(event) }
 	config.Wake = func(index int) { h.lanes[index].loop.askForTurn() }
 	config.OnMalformed = h.noteMalformed
-	config.Boot, config.Uptime = uint64(h.computer.Boot), uptime()
+	// Peers are still told the kernel's boot, since they take two boots of one host for clones.
+	rebootedAt := h.Surroundings.RebootedAt()
+	config.Boot, config.Uptime = h.computer.Boot+uint64(rebootedAt), Uptime()-rebootedAt
 	h.core, err = node.New(config, h.loop.now())
 	if err != nil {
 		h.haltLanes()

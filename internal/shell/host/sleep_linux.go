@@ -12,7 +12,8 @@ func timeAsleep() time.Duration {
 	return max(readTimeAsleep(), readTimeAsleep(), readTimeAsleep())
 }
 
-func uptime() time.Duration {
+// Uptime returns the time since the computer booted.
+func Uptime() time.Duration {
 	var sinceBoot unix.Timespec
 	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &sinceBoot) != nil {
 		return 0
