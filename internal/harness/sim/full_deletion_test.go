@@ -8,7 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 )
 
-func TestAFullRegionTakesDeletionsUntilItsDisksAreExhausted(t *testing.T) {
+func TestAFullRegionTakesDeletionsUntilItNeedsItsLastRoom(t *testing.T) {
 	stageWith(t, 1, briefCheckpoints, func(s scene) {
 		shopper := s.visit(us)
 		for _, write := range []string{"HSET cart f v", "SADD tags a", "ZADD ranks 1 a", "INCR first", "INCR second"} {
@@ -31,8 +31,17 @@ func TestAFullRegionTakesDeletionsUntilItsDisksAreExhausted(t *testing.T) {
 		chained.Bare, chained.Chain = true, []command.Command{parse(causal, "SET", "second", "v").Command}
 		expectRefusal("a DEL with a SET behind it", chained)
 
+		giveRoom(peers.Spent, s.in(us)...)
+		s.Sleep(time.Second)
+		expectRefusal("a DEL on spent disks", parse(causal, "DEL", "second"))
+
+		giveRoom(peers.Ample, s.in(us)...)
+		heal := s.cutOff(ap)
+		shopper.setsPhotos(causal, onePhoto, 10)
 		giveRoom(peers.Exhausted, s.in(us)...)
 		s.Sleep(time.Second)
-		expectRefusal("a DEL on exhausted disks", parse(causal, "DEL", "second"))
+		expectRefusal("a DEL on exhausted disks that have a backlog", parse(causal, "DEL", "second"))
+		giveRoom(peers.Ample, s.in(us)...)
+		heal()
 	})
 }

@@ -61,10 +61,16 @@ func TestALongBacklogIsShedWithoutBeingRead(t *testing.T) {
 		s.visitAt(leader).setsPhotos(causal, onePhoto, photos)
 		s.Sleep(3 * time.Second)
 		s.expect(backlog() >= photos*photoBytes, "a roomy disk kept only %d KiB", backlog()>>10)
-		before := leader.ScannedBytes()
+		scanned := func() (total int) {
+			for _, machine := range s.Machines {
+				total += machine.ScannedBytes()
+			}
+			return total
+		}
+		before := scanned()
 		setRoomy(false)
 		s.Sleep(3 * time.Second)
-		read := leader.ScannedBytes() - before
+		read := scanned() - before
 		s.expect(backlog() <= 4*photoBytes && read < photos*photoBytes/2, "%d KiB are left, and %d were read", backlog()>>10, read>>10)
 		heal()
 	})
