@@ -32,6 +32,8 @@ Only the last was built. The others were reasoned about.
 `TestNoCommandDoesMuchMoreThanItIsChargedFor` tries every command alone, in a transaction and in a script, on keys that are large, expired, refilled, in parts or full of tombstones, and warm or cold.
 It compares the charge, the forecast and the ration's price with the rows that were really passed, and reads no clock. Its first run on keys in parts found that `EXPIRE … GT` had no price.
 
+A log of version 5 must replay as before. So 2,400 random transactions and scripts from that generator were run at version 5 on this code and on 36e9715b. Their replies, efforts, clocks and digests were all equal.
+
 ## What is left
 
 - A plain command outside a transaction is still priced by an estimate, which the generator holds to the count.

@@ -33,6 +33,8 @@ var countedWorkMutants = []mutant{
 		"model/sampler/slow.go", "f.Error.Class.Public()", "f.Error.Class"},
 	{"bundle-weight", "TestAnEntryCountsEachKeyOfABundle", "",
 		"core/regional/streams_reveal.go", "weight++", "weight = 1"},
+	{"transaction-due", "TestATransactionIsNotBlamedWhileItsNodeWaitsForRoom", "",
+		"shell/server/transaction.go", "c.transaction.due.Add(c.pipeline.waited)", "c.transaction.due"},
 	{"lua-one-compiler", "TestManyLoadsCompileEachScriptOnceAndOneAtATime", "",
 		"shell/server/scripts.go", "s.add(digest, source, true)", "s.add(digest, source, false)"},
 }
