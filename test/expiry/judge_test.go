@@ -11,8 +11,8 @@ import (
 const (
 	converges      = "copies that have the same writes answer alike"
 	staysRemoved   = "what a removal saw never shows again"
-	noLoss         = "a write is hidden only by a deadline that applies to it"
-	extends        = "the latest lifetime keeps whatever was added to the key that it found"
+	noLoss         = "a write is hidden only by its latest TTL, and by none that was removed in time unless it was told of that"
+	decides        = "the later of two lifetimes decides when the key goes"
 	expires        = "a write is shown only while some lifetime for it runs"
 	truthful       = "nothing goes sooner than TTL said, unless an earlier deadline, a SET or a deletion arrives"
 	punctual       = "something goes when TTL said, unless a write arrives"
@@ -56,14 +56,12 @@ type promise struct {
 	makes bool
 	// chooses means that it gave the key a lifetime, which lasts until the request's until.
 	chooses bool
-	// replaces means that it took the place of the lifetimes that it saw: a choice does, a DEL that finds the key, and a
-	// write that fills or deletes a key which was emptied before its deadline.
+	// replaces means that it took the place of the lifetimes that it saw: a choice does, a DEL, and a
+	// write that fills a key which was emptied before its deadline.
 	replaces bool
 	// told has the choices whose deadlines an addition may have found on the key, and lasts is the latest of those ends.
 	told  deeds
 	lasts moment
-	// life is the earliest that the key which it found can have begun.
-	life moment
 }
 
 func (d *deed) knows(other *deed) bool { return d.had.has(other) }
@@ -83,6 +81,8 @@ func (j *judge) knowsAny(by *deed, is func(*deed) bool) bool {
 	return slices.ContainsFunc(j.requests, func(d *deed) bool { return by.knows(d) && is(d) })
 }
 
+func (d *deed) removesTTL() bool { return d.verb == del && d.before.end != 0 && d.before.end != never }
+
 func isChoice(d *deed) bool { return d.chooses }
 
 // replaced reports whether a reader has a request that took the place of a write's lifetime.
@@ -99,16 +99,20 @@ func (j *judge) removed(w, reader *deed) bool {
 	})
 }
 
+// moved reports whether a reader has a request that took the place of a choice before its deadline.
+func (j *judge) moved(c, reader *deed) bool {
+	return j.knowsAny(reader, func(d *deed) bool { return d.replaces && d.knows(c) && d.at < c.until })
+}
+
 // binding reports whether a choice's deadline holds for a reader: nothing moved it in time, nor took its value away.
 func (j *judge) binding(c, reader *deed) bool {
-	moved := j.knowsAny(reader, func(d *deed) bool { return d.replaces && d.knows(c) && d.at < c.until })
 	outdone := j.knowsAny(reader, func(d *deed) bool { return d.chooses && d.at > c.at && d.until < c.until })
-	return c.chooses && c.until != never && !moved && !outdone && !(c.sets && j.removed(c, reader))
+	return c.chooses && c.until != never && !j.moved(c, reader) && !outdone && !(c.sets && j.removed(c, reader))
 }
 
 // subject reports whether an addition must give way to a choice, which is so if it knew of nothing later.
 func (j *judge) subject(w, c *deed) bool {
-	later := j.knowsAny(w, func(d *deed) bool { return (d.chooses || d.verb == del) && d.at > c.at })
+	later := j.knowsAny(w, func(d *deed) bool { return (d.chooses || d.removesTTL()) && d.at > c.at })
 	remade := j.knowsAny(w, func(d *deed) bool { return d.makes && d.knows(c) }) || (w.makes && w.knows(c))
 	return !later && !remade
 }
@@ -118,7 +122,7 @@ func (j *judge) notePromise(d *deed) {
 	d.adds = d.item != 0 && (d.verb != setNew || !exists)
 	d.sets = d.adds && d.verb < put
 	d.makes = d.adds && !d.sets && !exists
-	d.chooses = d.sets || (d.verb == expire && exists && (d.until != never || d.before.end != never))
+	d.chooses = d.sets || (d.verb == expire && exists && (d.ruled || d.until != never || d.before.end != never))
 	if d.verb == setKeep {
 		d.until = d.after.end
 	}
@@ -126,12 +130,9 @@ func (j *judge) notePromise(d *deed) {
 		cutShort := j.knowsAny(d, func(later *deed) bool { return later.at > c.at && later.until <= d.at && j.binding(later, d) })
 		return c.chooses && c.until > d.at && !j.replaced(c, d) && !cutShort
 	}
-	d.replaces = d.chooses || (d.verb == del && exists) || ((d.makes || d.verb == del) && j.knowsAny(d, running))
-	d.life = d.at
+	d.replaces = d.chooses || d.verb == del || (d.makes && j.knowsAny(d, running))
 	d.lasts = never
-	if d.unleased && !d.sets {
-		d.life = 0
-	} else if exists && !d.sets {
+	if exists && !d.unleased && !d.sets {
 		j.noteFound(d)
 	}
 	if d.chooses {
@@ -146,7 +147,6 @@ func (j *judge) noteFound(d *deed) {
 		if j.replaced(k, d) {
 			continue
 		}
-		d.life = min(d.life, k.life)
 		lasts := k.lasts
 		if k.chooses {
 			d.told.add(k)
@@ -174,9 +174,9 @@ func (j *judge) judgeRequest(r *deed) {
 		}
 		j.met["a write was found expired"]++
 		j.expectOf(w, noLoss, w.item&j.takenBeforeLeases != 0 || j.mayHide(w, r))
-		j.expectOf(w, extends, !j.extended(w, r))
 	}
 	j.expect(staysRemoved, r.before.shown&^unremoved == 0)
+	j.judgeLatestChoice(r)
 	j.judgeOwnWrite(r)
 	for _, earlier := range j.requests {
 		if r.knows(earlier) {
@@ -186,60 +186,84 @@ func (j *judge) judgeRequest(r *deed) {
 	j.requests = append(j.requests, r)
 }
 
-// carriers returns an addition, and the later ones of its log that found it there. One lease speaks for all of a log's additions.
-func (j *judge) carriers(w, reader *deed) []*deed {
-	return j.known(reader, func(k *deed) bool { return k.adds && !k.chooses && k.origin == w.origin && k.after.has(w) })
+// covers reports whether a choice is for a write: it found the write there, or knew neither of it nor of a deadline that had taken it.
+func (j *judge) covers(x, w *deed) bool {
+	took := func(c *deed) bool { return c.chooses && w.at < c.until && c.until <= x.at && !j.moved(c, x) }
+	return x.after.has(w) || (!x.knows(w) && !j.knowsAny(x, took))
 }
 
 // mayHide reports whether a deadline has come that applies to a write.
 func (j *judge) mayHide(w, r *deed) bool {
-	var lastExtended moment
-	for _, c := range j.known(r, isChoice) {
+	var lastCovered moment
+	for _, x := range j.known(r, isChoice) {
 		// Before leases, a later SET took the place of a deadline that it had not seen.
-		outranked := j.upgrading && j.knowsAny(r, func(d *deed) bool { return d.sets && d.at > c.at })
-		if c.after.has(w) && !outranked {
-			lastExtended = c.at
+		outranked := j.upgrading && j.knowsAny(r, func(d *deed) bool { return d.sets && d.at > x.at })
+		over := j.knowsAny(r, func(c *deed) bool { return c.chooses && c.at >= x.at && c.until <= w.at })
+		stands := x.ruled && !j.upgrading && !over && !j.moved(x, r) && !(x.sets && j.removed(x, r))
+		if (x.after.has(w) && !outranked) || (stands && j.covers(x, w)) {
+			lastCovered = x.at
 		}
 	}
 	return j.knowsAny(r, func(c *deed) bool {
-		if !c.chooses || c.until <= w.at || c.until > r.at || c.at < lastExtended {
+		if !c.chooses || c.until <= w.at || c.until > r.at || c.at < lastCovered {
 			return false
 		}
-		told := slices.ContainsFunc(j.carriers(w, r), func(k *deed) bool { return k.told.has(c) })
-		remade := w.makes && !w.unleased && j.knowsAny(w, func(d *deed) bool { return d.verb == del && d.at > c.at })
-		raced := !w.knows(c) && !remade
-		return c == w || told || raced || j.upgrading
+		remade := j.knowsAny(w, func(d *deed) bool { return d.removesTTL() && d.at > c.at }) && w.makes && !w.unleased
+		raced := !w.knows(c) && !remade && !j.moved(c, r)
+		return c == w || w.told.has(c) || raced || j.upgrading
 	})
 }
 
-// extended reports whether the latest choice is running, and is of a key that an unseen write was added to.
-func (j *judge) extended(w, r *deed) bool {
+// judgeLatestChoice is for a key that has had nothing but choices since its writes, all of them while it ran.
+func (j *judge) judgeLatestChoice(r *deed) {
 	choices := j.known(r, isChoice)
-	if len(choices) == 0 {
-		return false
+	if len(choices) == 0 || r.before.shown == 0 {
+		return
 	}
 	last := choices[len(choices)-1]
-	if last.until <= r.at || j.replaced(last, r) || last.sets || last.knows(w) {
-		return false
+	unsettles := func(d *deed) bool {
+		return (d.adds && !d.sets && d != last && !last.knows(d)) || (d.replaces && !d.chooses) || (d.chooses && d.until <= last.at)
 	}
-	endedSince := j.knowsAny(last, func(c *deed) bool { return c.chooses && w.at < c.until && c.until <= last.at })
-	return !endedSince && j.knowsAny(last, func(k *deed) bool { return k.adds && last.after.has(k) && k.at < w.at && k.verb != add })
+	if last.until > r.at && !j.knowsAny(r, unsettles) {
+		j.expect(decides, r.before.end == last.until)
+	}
+}
+
+func (d *deed) sawCome(c *deed) bool { return c.chooses && d.knows(c) && c.until <= d.at }
+
+// misled reports whether a request saw a deadline come which a reader knows to have been moved. It then covers what it found expired.
+func (j *judge) misled(d, reader *deed) bool {
+	return j.knowsAny(d, func(c *deed) bool { return d.sawCome(c) && !j.moved(c, d) && !j.binding(c, reader) })
+}
+
+// carriers returns the additions whose lease is a write's too. A log's writes are shown from one on, so those are
+// the log's earlier ones, itself, and the later ones that found it there.
+func (j *judge) carriers(w, reader *deed) []*deed {
+	return j.known(reader, func(k *deed) bool {
+		return k.adds && !k.chooses && k.origin == w.origin && (k.after.has(w) || k.at < w.at)
+	})
 }
 
 // mayShow reports whether some lifetime for a write is running.
 func (j *judge) mayShow(w, r *deed) bool {
 	came := j.known(r, func(c *deed) bool { return c.until <= r.at && j.binding(c, r) })
-	for _, x := range j.known(r, isChoice) {
+	for _, x := range j.known(r, func(x *deed) bool { return x.chooses || (x.replaces && x.makes) }) {
 		// A later choice that has run out takes hold, even if it did not see this one.
 		cutShort := slices.ContainsFunc(came, func(c *deed) bool { return c.at > x.at })
-		covers := x.after.has(w) || (!x.knows(w) && w.at >= x.life)
-		if covers && x.until > r.at && !cutShort && !j.replaced(x, r) {
+		sawTaken := slices.ContainsFunc(came, func(c *deed) bool {
+			outranked := j.knowsAny(x, func(y *deed) bool { return y.chooses && y.at > c.at && !y.sawCome(c) })
+			return x.sawCome(c) && w.at < c.until && !outranked
+		})
+		covers := (x.chooses && x.after.has(w)) || (!sawTaken && (j.misled(x, r) || (x.chooses && !x.knows(w))))
+		if covers && x.lasts > r.at && !cutShort && !j.replaced(x, r) {
 			return true
 		}
 	}
 	for _, k := range j.carriers(w, r) {
-		taken := slices.ContainsFunc(came, func(c *deed) bool { return w.at < c.until && j.subject(k, c) })
-		if k.lasts > r.at && !taken && (k.unleased || !j.replaced(k, r)) {
+		taken := slices.ContainsFunc(came, func(c *deed) bool { return min(w.at, k.at) < c.until && j.subject(k, c) })
+		// A choice does not say which of the writes that have no lease it saw. A DEL does.
+		deleted := j.knowsAny(r, func(d *deed) bool { return d.verb == del && d.knows(k) && (d.before.has(k) || k.origin != strong) })
+		if k.lasts > r.at && !taken && ((k.unleased && !deleted) || !j.replaced(k, r)) {
 			return true
 		}
 	}
@@ -257,7 +281,7 @@ func (d *deed) isContinuedBy(later *deed) bool {
 // It takes a choice that may cover the write, an addition by the write's own log, or the removal of a deadline before it came.
 func (j *judge) revives(d, w, a, b *deed) bool {
 	movedInTime := j.knowsAny(d, func(c *deed) bool { return c.chooses && a.knows(c) && d.at < c.until && c.until <= a.at })
-	if d.replaces && movedInTime {
+	if d.replaces && (movedInTime || j.misled(d, b)) {
 		return true
 	}
 	if !d.chooses {
@@ -310,19 +334,7 @@ func (j *judge) judgePair(a, b *deed, unremoved uint64) {
 		j.expect(punctual, lost != 0 || anyNews(func(d *deed) bool { return d.verb != get }))
 		return
 	}
-	if lost == 0 || anyNews(func(d *deed) bool { return d.sets || (d.chooses && d.until <= b.at) || (d.replaces && !d.chooses) }) {
-		return
-	}
-	for _, w := range j.known(b, func(w *deed) bool { return w.item&lost != 0 }) {
-		// The one exception. The write raced a deadline that was then moved or removed, but a log that had heard of
-		// only the two went on from there: it added to the write's lease, or replaced the deadline after it had come.
-		wentOn := func(d *deed) bool {
-			return j.knowsAny(d, func(c *deed) bool {
-				raced := c.chooses && !w.knows(c) && w.at < c.until && c.until <= b.at
-				return raced && ((d.adds && d.origin == w.origin) || (d.replaces && c.until <= d.at))
-			})
-		}
-		j.expectOf(w, truthful, anyNews(wentOn))
-		j.met["a write went by a deadline that had been moved"]++
-	}
+	j.expect(truthful, lost == 0 || anyNews(func(d *deed) bool {
+		return d.sets || (d.chooses && d.until <= b.at) || (d.replaces && !d.chooses)
+	}))
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/version"
 )
@@ -19,7 +20,7 @@ type limiter struct {
 // run returns the most by which a count exceeded the hits in all regions over the last three windows.
 func (l limiter) run(length moment) (excess int64) {
 	random := rand.New(rand.NewPCG(1, 5))
-	p := newPlayAt(&mix{kind: keytype.Value}, version.Leases)
+	p := newPlayAt(&mix{kind: keytype.Value}, version.Newest)
 	arrivals := map[moment][]func(){}
 	send := func(origin int, now moment) {
 		written := p.copies[origin].takeWritten()
@@ -95,7 +96,7 @@ func TestACountOfManyLivesStaysSmallAndLosesNothingToALateExtension(t *testing.T
 	far.write(now+2, "PEXPIRE k 100000")
 	live(livesInCut)
 	far.write(now+2, "PEXPIRE k 100000")
-	if size := len(encode(near.cells())); size > 200 {
+	if size := len(encode(near.cells(), hlc.Vector{})); size > 200 {
 		t.Errorf("the key takes %d bytes", size)
 	}
 	for _, write := range far.takeWritten() {

@@ -60,6 +60,8 @@ type deed struct {
 	before, after view
 	// unleased means that its log's copy had no trace of a deadline, and leased that it went by leases.
 	unleased, leased bool
+	// ruled means that its log was at version.Sixth.
+	ruled bool
 	writes           [][]byte
 	// ownAt has, for each log, its own deeds at the moment when it got this one.
 	ownAt [logs]deeds
@@ -83,7 +85,7 @@ type play struct {
 func newPlay(kind keytype.Type) *play {
 	p := &play{kind: kind}
 	for origin := range p.copies {
-		p.copies[origin] = keyCopy{origin: cell.Origin(origin), version: version.Leases, record: newRecord()}
+		p.copies[origin] = keyCopy{origin: cell.Origin(origin), version: version.Newest, record: newRecord()}
 	}
 	p.judge = judge{story: &p.story, broken: map[string]string{}, met: map[string]int{}}
 	return p
@@ -155,6 +157,7 @@ func (p *play) do(origin int, r request) *deed {
 	plain := c.record.Cell("")
 	d.unleased = !plain.HasHadDeadline()
 	d.leased = plain.Leased()
+	d.ruled = c.version >= version.Sixth
 	var consistent bool
 	d.before, consistent = c.view(d.at)
 	d.after = d.before
@@ -191,7 +194,7 @@ func (p *play) deliver(from, to, before int, asState, again bool) {
 	if asState {
 		before = len(p.all)
 		target.version = max(target.version, p.copies[from].version)
-		target.merge(encode(p.copies[from].record.Beyond(target.record)))
+		target.merge(encode(p.copies[from].record.Beyond(target.record), p.copies[from].record.Vector()))
 	}
 	for _, d := range p.all[:min(before, len(p.all))] {
 		news := !p.has[to].has(d)

@@ -155,3 +155,31 @@ func TestRandomHistoriesKeepEveryPromise(t *testing.T) {
 	}
 	found.report(t, "a write was found expired", "an expired write returned", "a disposal ended")
 }
+
+func TestNoAnswerDependsOnWhetherTombstonesHaveBeenDropped(t *testing.T) {
+	found := newVerdicts()
+	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+		var plays [2]*play
+		for index := range plays {
+			m := newMix(seed)
+			m.tidy = 0.7
+			p := newPlay(m.kind)
+			for origin := range p.copies {
+				p.copies[origin].keepsTombstones = index == 1
+			}
+			m.play(p, func() {})
+			p.agree()
+			plays[index] = p
+		}
+		alike := slices.EqualFunc(plays[0].requests, plays[1].requests, func(a, b *deed) bool { return a.before == b.before })
+		if !alike {
+			fmt.Fprintf(&plays[0].story, "But with every tombstone kept:\n%s", &plays[1].story)
+		}
+		plays[0].expect(collectsUnseen, alike)
+		if plays[0].copies[us].horizon != 0 {
+			plays[0].met["a tombstone was dropped"]++
+		}
+		found.add(seed, plays[0])
+	}
+	found.report(t, "a tombstone was dropped")
+}

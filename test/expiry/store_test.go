@@ -51,6 +51,8 @@ type keyCopy struct {
 	changedAt map[string]foundCell
 	// horizon is the time up to which tombstones may be gone.
 	horizon moment
+	// keepsTombstones means that none is ever dropped.
+	keepsTombstones bool
 	// written gathers the log's own writes, encoded, until they are taken.
 	written [][]byte
 }
@@ -73,9 +75,10 @@ func parse(line string) *command.Command {
 	return &parsed
 }
 
-func encode(parts []cell.Part) []byte {
+func encode(parts []cell.Part, vector hlc.Vector) []byte {
 	var w wire.Writer
 	cell.Delta{Parts: parts}.Encode(&w)
+	w.Vector(vector)
 	return w.Bytes
 }
 
@@ -83,15 +86,20 @@ func (c *keyCopy) merge(encoded []byte) {
 	var delta cell.Delta
 	reader := wire.NewReader(encoded)
 	delta.Decode(reader)
+	vector := reader.Vector()
 	reader.Must()
-	c.record.Merge(delta.Parts, hlc.Vector{})
+	c.record.Merge(delta.Parts, vector)
 }
 
-func (c *keyCopy) commit(parts []cell.Part) (wrote bool) {
+func (c *keyCopy) commit(stamp hlc.Timestamp, parts []cell.Part) (wrote bool) {
 	if len(parts) == 0 {
 		return false
 	}
-	encoded := encode(parts)
+	vector := c.record.Vector()
+	if c.origin != cell.Strong {
+		vector[c.origin] = max(vector[c.origin], stamp)
+	}
+	encoded := encode(parts, vector)
 	c.written = append(c.written, encoded)
 	c.merge(encoded)
 	return true
@@ -105,7 +113,7 @@ func (c *keyCopy) takeWritten() [][]byte {
 
 // settle does what comes before any read.
 func (c *keyCopy) settle(now moment) {
-	for c.commit(evaluate.Mark(c.record, now.stamp())) || c.commit(evaluate.RetractRemnants(c.record, hlc.Max)) {
+	for c.commit(now.stamp(), evaluate.Mark(c.record, now.stamp())) || c.commit(now.stamp(), evaluate.RetractRemnants(c.record, hlc.Max)) {
 	}
 }
 
@@ -115,10 +123,10 @@ func (c *keyCopy) write(now moment, line string) history.Reply {
 	by := cell.Author{Origin: c.origin, Stamp: now.stamp()}
 	for more := true; more; by.Stamp++ {
 		parts, _ := writer.BeforeWrite(c.record, parsed, evaluate.Moment{Stamp: by.Stamp, Passed: by.Stamp, Heard: hlc.Max})
-		more = c.commit(parts)
+		more = c.commit(by.Stamp, parts)
 	}
 	parts, reply := writer.Write(c.record, parsed, by)
-	c.commit(parts)
+	c.commit(by.Stamp, parts)
 	return parseReply(line, reply)
 }
 
@@ -172,6 +180,7 @@ func (c *keyCopy) view(now moment) (v view, consistent bool) {
 	for _, item := range items {
 		v.shown |= uint64(number(item))
 	}
+	now++ // which is past the stamps of this moment's writes
 	switch left := number(c.read(now, "PTTL k")); left {
 	case -1:
 		v.end = never
@@ -211,7 +220,7 @@ func (c *keyCopy) collect(now, horizon moment) {
 		found[part.Name] = before
 		if before.at > horizon {
 			quiet = false
-		} else if part.Cell.Tombstone() {
+		} else if part.Cell.Tombstone() && !c.keepsTombstones {
 			c.record.Drop(part)
 			c.horizon = max(c.horizon, horizon)
 		}
@@ -220,9 +229,9 @@ func (c *keyCopy) collect(now, horizon moment) {
 	switch {
 	case c.record.Leased() && c.record.ReclaimAt() == 0:
 	case quiet:
-		c.commit(evaluate.Reclaim(c.record))
+		c.commit(now.stamp(), evaluate.Reclaim(c.record))
 	default:
-		c.commit(evaluate.Dispose(c.record, horizon.stamp(), now.stamp()))
+		c.commit(now.stamp(), evaluate.Dispose(c.record, horizon.stamp(), now.stamp(), c.version))
 	}
 }
 

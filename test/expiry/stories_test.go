@@ -89,7 +89,7 @@ func TestStories(t *testing.T) {
 			p.hset(ap, "touched")
 			p.hset(us, "guest")
 		}},
-		"a deadline takes no write that knew of its removal": {want: "[late new] until 1095", play: func(p *play) {
+		"a removed deadline takes nothing, though a third log saw it come": {want: "[boots late new] until 1095", play: func(p *play) {
 			p.hset(us, "boots")
 			p.hset(ap, "hat")
 			p.expire(ap, 4)
@@ -100,6 +100,60 @@ func TestStories(t *testing.T) {
 			p.wait(3)
 			p.hset(eu, "new")
 			p.expire(eu, 100)
+		}},
+		"nor does it if the log of the write saw it come, and filled the key again": {want: "[boots new]", play: func(p *play) {
+			p.hset(us, "boots")
+			p.hset(ap, "hat")
+			p.expire(ap, 3)
+			p.send(ap, us)
+			p.del(ap)
+			p.wait(3)
+			p.hset(us, "new")
+		}},
+		"nor if that log repeated it for another write": {want: "[hat cup]", play: func(p *play) {
+			p.hset(us, "old")
+			p.heal()
+			p.expire(us, 5)
+			p.hset(ap, "hat")
+			p.send(us, ap)
+			p.hset(ap, "cup")
+			p.del(us)
+			p.wait(5)
+		}},
+		"a write that knew of a removed deadline keeps it": {want: "[cup] until 65", play: func(p *play) {
+			p.hset(ap, "old")
+			p.heal()
+			p.expire(us, 5)
+			p.send(us, ap)
+			p.hset(ap, "cup")
+			p.del(us)
+		}},
+		"the later EXPIRE decides for a key that has had a TTL before": {want: "[hat cup] until 1065", play: func(p *play) {
+			p.hset(us, "old")
+			p.expire(us, 50)
+			p.del(us)
+			p.heal()
+			p.hset(ap, "hat")
+			p.expire(ap, 3)
+			p.hset(us, "cup")
+			p.expire(us, 100)
+			p.wait(3)
+		}},
+		"it decides for the old contents that return too": {want: "[hat scarf] until 1075", play: func(p *play) {
+			p.hset(us, "hat")
+			p.expire(us, 3)
+			p.heal()
+			p.expire(us, 20)
+			p.wait(3)
+			p.hset(ap, "scarf")
+			p.expire(ap, 100)
+		}},
+		"a later PERSIST decides, though it found no TTL": {want: "[hat]", play: func(p *play) {
+			p.hset(us, "hat")
+			p.heal()
+			p.expire(us, 3)
+			p.do(ap, request{verb: expire, until: never})
+			p.wait(3)
 		}},
 		"a DEL after the deadline beats an extension": {want: "[]", play: func(p *play) {
 			p.hset(us, "user")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
@@ -47,12 +48,44 @@ func TestAnUpgradeWithWritesInFlightLosesNothing(t *testing.T) {
 	found.report(t, "a key came to go by leases")
 }
 
+// A deadline that a log of version 5 has found come stands, whatever had replaced it. So that version breaks the promises
+// that are left out here by itself. Whatever it shows of a key, the next version goes on showing.
+func TestAnUpgradeFromTheFifthVersionConvergesAndTakesNothing(t *testing.T) {
+	kept := []string{converges, staysRemoved, noLoss, likeRedis, reclaims, totalsAgree, collectsUnseen, punctual}
+	found := newVerdicts()
+	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+		m := newMix(seed)
+		p := newPlayAt(m, version.Fifth)
+		p.upgrading = true
+		m.play(p, func() {
+			if origin := m.IntN(8 * logs); origin < logs {
+				p.copies[origin].version = version.Sixth
+				fmt.Fprintf(&p.story, "   rulings begin in log %d\n", origin)
+			}
+		})
+		p.end()
+		if m.kind == keytype.Value { // a SET comes to cover the increments that it did not see, as its key is next written
+			delete(p.broken, likeRedis)
+		}
+		maps.DeleteFunc(p.broken, func(promise, _ string) bool { return !slices.Contains(kept, promise) })
+		if slices.ContainsFunc(p.requests, func(d *deed) bool { return d.ruled && d.leased }) {
+			p.met["a key with leases met both versions"]++
+		}
+		found.add(seed, p)
+	}
+	found.report(t, "a key with leases met both versions")
+}
+
 func TestAKeyThatNeverHasADeadlineIsWrittenAsBeforeLeases(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		var writes [2][]byte
-		for index, number := range []version.Number{version.Fourth, version.Leases} {
+		later := []version.Number{version.Leases, version.Newest}[seed/100]
+		for index, number := range []version.Number{version.Fourth, later} {
 			m := newMix(seed)
 			m.endless = true
+			if later >= version.Sixth { // where a PERSIST is a choice, whatever it finds
+				m.verbs = slices.DeleteFunc(m.verbs, func(v verb) bool { return v == expire })
+			}
 			p := newPlayAt(m, number)
 			m.play(p, func() {})
 			p.end()

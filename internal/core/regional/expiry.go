@@ -119,7 +119,7 @@ func (m *Machine) reclaimKey(record *table.Record, key []byte, through hlc.Times
 		return false
 	}
 	stamp := m.streams.author(record.Vector()).Stamp
-	step := cell.Delta{Key: key, Parts: evaluate.Dispose(record, through, stamp)}
+	step := cell.Delta{Key: key, Parts: evaluate.Dispose(record, through, stamp, m.version)}
 	m.commit(record, step, receipt{}, stamp, hlc.Vector{})
 	return len(step.Parts) > 0
 }

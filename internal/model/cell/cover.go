@@ -1,6 +1,10 @@
 package cell
 
-import "github.com/quayside/tidemark/internal/model/hlc"
+import (
+	"iter"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
 
 // This file works out what a key's leases come to: which of its writes are shown, and until when.
 
@@ -12,13 +16,16 @@ type standing struct {
 	chosen [Strong + 4]standingChoice
 	count  int
 	passed hlc.Timestamp
+	// last is the latest choice whose deadline has come, of those that no longer stand.
+	last ending
 }
 
 type standingChoice struct {
 	choice
 	origin Origin
 	kind   choiceKind
-	come   bool
+	// come means that its deadline has, and cut that this is a later choice's.
+	come, cut bool
 }
 
 // choiceKind says where a choice is stored.
@@ -52,8 +59,12 @@ func (s *standing) load(c *Cell, latestMark hlc.Timestamp) {
 		s.add(s.leases.choices[origin], origin, inLeases)
 	}
 	s.addStoredApart(c)
-	if s.ended.stamp != 0 {
-		s.add(choice{s.ended.stamp, s.ended.until, allAt(hlc.Never)}, 0, inEnding)
+	if s.last = s.ended; s.ruled {
+		s.last = s.lastExpiry()
+		s.reachBack()
+	}
+	if s.last.stamp != 0 {
+		s.add(choice{s.last.stamp, s.last.until, allAt(hlc.Never)}, 0, inEnding)
 	}
 	all := s.choices()
 	for index := range all {
@@ -61,10 +72,10 @@ func (s *standing) load(c *Cell, latestMark hlc.Timestamp) {
 		for other := range all {
 			// One choice may be here twice: as the ending, and as a lease that this copy has yet to see replaced.
 			if later := &all[other]; later.stamp >= earlier.stamp && later.until < earlier.until {
-				earlier.until = later.until
+				earlier.until, earlier.cut = later.until, true
 			}
 		}
-		earlier.come = earlier.until <= s.passed || (earlier.stamp <= s.ended.stamp && earlier.until <= latestMark)
+		earlier.come = earlier.until <= s.passed || (earlier.stamp <= s.last.stamp && earlier.until <= latestMark)
 	}
 }
 
@@ -76,10 +87,14 @@ func (s *standing) addStoredApart(c *Cell) {
 		until = deadline.At
 	}
 	ofValue := deadline.compareWrite(c.stamp, c.origin) == 0
+	from := c.stamp
+	if s.ruled && c.present && c.origin <= Strong {
+		from = min(from, s.foundExpired(c.origin, c.stamp).until)
+	}
 	if c.present && ofValue {
-		s.add(choice{c.stamp, until, allAt(c.stamp)}, c.origin, inValue)
+		s.add(choice{c.stamp, until, allAt(from)}, c.origin, inValue)
 	} else if c.present {
-		s.add(choice{c.stamp, hlc.Never, allAt(c.stamp)}, c.origin, inValue)
+		s.add(choice{c.stamp, hlc.Never, allAt(from)}, c.origin, inValue)
 	}
 	persists := deadline.Phase == Cleared && deadline.At == 0
 	if !c.deadlineGoesWithValue() && (deadline.uncleared() || persists) {
@@ -118,9 +133,29 @@ func (s *standing) firstDeadlineAfter(after, knew hlc.Timestamp) hlc.Timestamp {
 	return first
 }
 
-// additionFrom returns the stamp from which an origin's addition still covers its writes, or hlc.Never.
+// terms visits an origin's standing addition, and then the earlier ones that still stand behind it.
+func (s *standing) terms(origin Origin) iter.Seq[*addition] {
+	return func(yield func(*addition) bool) {
+		gone := max(s.replaced[origin], s.deletion.took[origin])
+		for added := &s.additions[origin]; added != nil && added.stamp > gone; added = added.earlier {
+			if !yield(added) {
+				return
+			}
+		}
+	}
+}
+
+// additionFrom returns the stamp from which an origin's additions still cover its writes, or hlc.Never.
 func (s *standing) additionFrom(origin Origin) hlc.Timestamp {
-	added := &s.additions[origin]
+	from := hlc.Never
+	for added := range s.terms(origin) {
+		from = min(from, s.coversFrom(added))
+	}
+	return from
+}
+
+// coversFrom is that for one of them.
+func (s *standing) coversFrom(added *addition) hlc.Timestamp {
 	from := max(added.from, s.cutoff(added.knew))
 	if added.until <= s.passed || from > added.stamp {
 		return hlc.Never
@@ -198,11 +233,14 @@ func (cover *Cover) SortsAlike(other *Cover) bool {
 
 // end returns when a write goes, if no other arrives.
 func (s *standing) end(origin Origin, stamp hlc.Timestamp) (until hlc.Timestamp) {
-	added := &s.additions[origin]
 	if stamp > s.latest(origin) {
 		until = s.firstDeadlineAfter(stamp, 0)
-	} else if added.from <= stamp && stamp <= added.stamp {
-		until = min(added.until, s.firstDeadlineAfter(stamp, added.knew))
+	}
+	for added := range s.terms(origin) {
+		// An origin's writes are shown from one stamp on, so none goes before an earlier one.
+		if added.from <= stamp && stamp <= s.additions[origin].stamp {
+			until = max(until, min(added.until, s.firstDeadlineAfter(min(stamp, added.stamp), added.knew)))
+		}
 	}
 	for index := range s.choices() {
 		if chosen := &s.chosen[index]; chosen.from[origin] <= stamp {
@@ -275,9 +313,10 @@ func (s *standing) eachEnd(visit func(until, stamp hlc.Timestamp)) {
 		}
 	}
 	for origin := range Strong + 1 {
-		added := &s.additions[origin]
-		if added.until != hlc.Never && s.additionFrom(origin) != hlc.Never {
-			visit(added.until, added.knew)
+		for added := range s.terms(origin) {
+			if added.until != hlc.Never && s.coversFrom(added) != hlc.Never {
+				visit(added.until, added.knew)
+			}
 		}
 	}
 }
@@ -315,7 +354,7 @@ func (c *Cell) Open() bool {
 	var s standing
 	s.load(c, hlc.Never)
 	for _, chosen := range s.choices() {
-		if chosen.kind != inEnding || !s.ended.spent {
+		if chosen.kind != inEnding || !s.last.spent {
 			return true
 		}
 	}

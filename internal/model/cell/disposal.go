@@ -92,8 +92,13 @@ func (c *Cell) Confirming(stamp hlc.Timestamp) Cell {
 }
 
 // Disposed returns the write that finishes a disposal, which may take the value and so that value's lease.
-func (c *Cell) Disposed() Cell {
-	return Cell{leases: leases{disposal: c.leases.disposal.finished()}.stored()}.Merge(c.endingOfValue())
+// Before version.Sixth it made an ending of a value that it left too, whose deadline might yet have proved to be removed.
+func (c *Cell) Disposed(below *Stamps, ruled bool) Cell {
+	written := Cell{leases: leases{disposal: c.leases.disposal.finished()}.stored()}
+	if ruled && c.Before(below).stamp == 0 {
+		return written
+	}
+	return written.Merge(c.endingOfValue())
 }
 
 func (d *disposal) encode(w *wire.Writer) {

@@ -34,6 +34,7 @@ func (l *leases) withoutAdditions() *leases {
 	kept := *l
 	kept.additions = noLeases.additions
 	kept.disposal = disposal{}
+	kept.ruled = false
 	return kept.stored()
 }
 
@@ -140,7 +141,7 @@ func (c Cell) Rebased(by Author, held Cell, found Found, follows func(Origin, hl
 	s.load(&held, hlc.Never)
 	cover := s.cover()
 	found.Unleased = found.Unleased || cover.Leased == allAt(hlc.Never)
-	found.Hidden = false
+	found.Hidden, found.Ruled = false, c.leases.ruled
 
 	written := *c.leases
 	if chosen := &written.choices[by.Origin]; chosen.stamp != 0 {

@@ -16,6 +16,10 @@ type Found struct {
 	Hidden bool
 	// Horizon is the time up to which its table may have dropped tombstones.
 	Horizon hlc.Timestamp
+	// Ruled means that its log is at version.Sixth.
+	Ruled bool
+	// Own is only for Adding, if the cell MayHaveUnleased. No live write of the same origin is later.
+	Own hlc.Timestamp
 }
 
 // Adopting returns the write that has a key go by leases. A deadline that is still pending counts as one from then on.
@@ -40,35 +44,91 @@ func (c *Cell) Adding(by Author, found Found) Cell {
 	cover := s.cover()
 	var written leases
 	added := addition{stamp: by.Stamp, until: hlc.Never, from: by.Stamp}
+	// A new key ignores the deadlines of the one before it, even those that have yet to arrive.
+	deleted := c.Changed()
+	if found.Ruled {
+		deleted = s.lastRemoval()
+	}
 	if found.Shown {
 		added.until, added.knew = s.longest(by.Origin, found.Unleased)
-		if !s.anyChoiceRuns() { // a log that has not heard of the last DEL may yet find a deadline come which that removed
-			added.knew = max(added.knew, c.Changed()+1)
+		if !s.anyChoiceRuns() {
+			added.knew = max(added.knew, deleted+1)
 		}
 		added.from = min(added.from, cover.Leased[by.Origin])
 		if found.Unleased {
 			added.from = min(added.from, cover.From[by.Origin])
 		}
 	} else {
-		// A new key ignores the deadlines of the one before it, even those that have yet to arrive.
-		added.knew = c.Changed() + 1
+		added.knew = deleted + 1
 		for _, chosen := range s.choices() {
 			added.knew = max(added.knew, chosen.stamp+1)
 		}
 		if s.anyChoiceRuns() { // the key was emptied, which ends its lifetime as a DEL does
-			written = s.replacing(true)
+			written = s.replacingAs(by, found, true)
 		}
+		if s.anyChoiceRuns() && found.Ruled && found.Hidden { // it covers nothing, unless it must reach back as the last would have
+			written.choices[by.Origin] = choice{by.Stamp, hlc.Never, allAt(hlc.Never)}
+		}
+	}
+	if written.ruled = found.Ruled; found.Ruled && written.replaced[by.Origin] < max(s.additions[by.Origin].stamp, 1) {
+		added.earlier = s.outlasting(by.Origin, &added, found.Own)
 	}
 	written.additions[by.Origin] = added
 	written.disposal = c.disposalAfter(by.Stamp, &cover, found)
 	return Cell{leases: written.stored()}
 }
 
+// lastRemoval returns the stamp up to which a key that has no choice running ignores chosen deadlines. It takes no notice of
+// a DEL that removed none, since a key that has never had a deadline, or whose tombstones are gone, could not.
+func (s *standing) lastRemoval() hlc.Timestamp {
+	last := s.deletion.ofDeadline
+	for _, r := range s.rulings {
+		if r != nil {
+			last = max(last, slices.Max(r.moved[:]))
+		}
+	}
+	return last
+}
+
+// MayHaveUnleased reports whether an origin may have written to the key while it knew of no lease, and has made none since.
+// Its last write is no later than a stamp.
+func (c *Cell) MayHaveUnleased(origin Origin, written hlc.Timestamp) bool {
+	l := c.leases
+	return l.choices[origin].stamp == 0 && l.additions[origin].stamp == 0 && written > max(l.replaced[origin], l.deletion.took[origin])
+}
+
+// outlasting returns the terms of an origin's writes that its next addition may not stand in for. Unleased is Found.Own.
+func (s *standing) outlasting(origin Origin, next *addition, unleased hlc.Timestamp) *addition {
+	kept := make([]addition, 0, mostEarlier+1)
+	consider := func(added addition) {
+		if added.until > s.passed && (added.until > next.until || added.from < next.from) {
+			kept = append(kept, added)
+		}
+	}
+	for added := range s.terms(origin) {
+		consider(*added)
+	}
+	if unleased > s.latest(origin) {
+		consider(addition{stamp: unleased, until: hlc.Never, from: s.latest(origin) + 1})
+	}
+	if len(kept) > mostEarlier { // each of two gets the more that either had
+		first, second := kept[0], kept[1]
+		kept[1] = addition{stamp: first.stamp, until: max(first.until, second.until), from: min(first.from, second.from), knew: min(first.knew, second.knew)}
+		kept = kept[1:]
+	}
+	var list *addition
+	for _, added := range slices.Backward(kept) {
+		added.earlier = list
+		list = new(added)
+	}
+	return list
+}
+
 // longest returns the terms of the running lease that ends last, for an origin's addition to repeat.
 func (s *standing) longest(own Origin, unleased bool) (until, knew hlc.Timestamp) {
 	var end hlc.Timestamp
 	for _, chosen := range s.choices() {
-		if !chosen.come && chosen.stamp > knew { // the latest has cut the others short
+		if !chosen.come && chosen.stamp > knew && chosen.from != allAt(hlc.Never) { // the latest has cut the others short
 			end, until, knew = chosen.until, chosen.until, chosen.stamp
 		}
 	}
@@ -78,8 +138,10 @@ func (s *standing) longest(own Origin, unleased bool) (until, knew hlc.Timestamp
 		}
 	}
 	for origin := range Strong + 1 {
-		if s.additionFrom(origin) != hlc.Never {
-			consider(s.additions[origin])
+		for added := range s.terms(origin) {
+			if s.coversFrom(added) != hlc.Never {
+				consider(*added)
+			}
 		}
 	}
 	if unleased {
@@ -92,21 +154,21 @@ func (s *standing) longest(own Origin, unleased bool) (until, knew hlc.Timestamp
 	return until, knew
 }
 
-// Choosing returns the write of EXPIRE or PERSIST to a key that exists. Its lease covers what is shown, and whatever other
-// logs have written to the same life of the key. It covers nothing that is hidden.
+// Choosing returns the write of EXPIRE or PERSIST to a key that exists. Its lease covers what is shown, and whatever else other
+// logs have written that this one has not seen expire. Before version.Sixth that began only with the key's present life.
 func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 	var s standing
 	s.load(c, hlc.Never)
 	cover := c.Cover()
 	began := slices.Min(cover.Leased[:])
-	if found.Unleased {
+	if found.Unleased || found.Ruled {
 		began = slices.Min(cover.From[:])
 	}
 	chosen := choice{stamp: by.Stamp, until: until}
 	for origin, from := range cover.From {
 		chosen.from[origin] = max(from, began)
 	}
-	written := s.replacing(true)
+	written := s.replacingAs(by, found, true)
 	if !c.Leased() {
 		// Another copy may have yet to drop what is left of a deadline from before version.Leases, which must not count as a lease.
 		for origin := range written.replaced {
@@ -119,10 +181,11 @@ func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 }
 
 // Setting returns what SET adds to its value, whose lease replaces the others.
-func (c *Cell) Setting() Cell {
+func (c *Cell) Setting(by Author, ruled bool) Cell {
 	var s standing
 	s.load(c, hlc.Never)
-	written := s.replacing(false) // the old value's goes with it
+	written := s.replacingAs(by, Found{Ruled: ruled}, false) // the old value's goes with it
+	written.ruled = written.rulings[by.Origin] != nil        // so a new key still needs no more than its value
 	written.disposal = c.narrowedDisposal()
 	return Cell{leases: written.stored()}
 }
@@ -133,16 +196,31 @@ func (c Cell) WithLeasesOf(other Cell) Cell {
 	return c
 }
 
-// Deleting returns what DEL adds to its removal of the value. If it finds the key, or the lifetime of one that was emptied, it
+// Deleting returns what DEL adds to its removal of the value, given the stamps up to which it takes each origin's writes.
+// It replaces the leases with none, so that writes which it did not see go by their own.
+func (c *Cell) Deleting(by Author, found bool, took Stamps) Cell {
+	if !c.Leased() || (!c.Open() && !found) {
+		return Cell{}
+	}
+	written := *c.Setting(by, true).leases
+	written.ruled = true
+	written.deletion.took = took
+	if found && c.Deadline().Phase == Running {
+		written.deletion.ofDeadline = by.Stamp
+	}
+	return Cell{leases: written.stored()}
+}
+
+// DeletingInFifth is that before version.Sixth. If it finds the key, or the lifetime of one that was emptied, it
 // replaces the leases with none, so that writes which it did not see go by their own. It leaves those of a key that has expired.
-func (c *Cell) Deleting(found bool) Cell {
+func (c *Cell) DeletingInFifth(found bool) Cell {
 	if !c.Leased() {
 		return Cell{}
 	}
 	var s standing
 	s.load(c, hlc.Never)
 	if found || s.anyChoiceRuns() {
-		return c.Setting()
+		return c.Setting(Author{}, false)
 	}
 	return c.endingOfValue()
 }
@@ -163,7 +241,17 @@ func (c *Cell) endingOfValue() Cell {
 	return Cell{}
 }
 
-// replacing returns the write that replaces the standing leases, with or without the value's.
+// replacingAs returns a client's write that replaces the standing leases, with or without the value's.
+func (s *standing) replacingAs(by Author, found Found, value bool) leases {
+	written := s.replacing(value)
+	if found.Ruled {
+		written.ruled, written.ended = true, ending{}
+		written.rulings[by.Origin] = s.rule(by)
+	}
+	return written
+}
+
+// replacing is that for a write which has the last word on the deadlines that it finds come.
 func (s *standing) replacing(value bool) (written leases) {
 	for origin := range Strong + 1 {
 		written.replaced[origin] = s.additions[origin].stamp
@@ -184,13 +272,13 @@ func (s *standing) replacing(value bool) (written leases) {
 // its leases. It is zero if there is nothing to change.
 func (c *Cell) Closing(shown bool) Cell {
 	written := *c.endingOfValue().leases.orZero()
+	var s standing
+	s.load(c, hlc.Never)
 	if !shown {
-		var s standing
-		s.load(c, hlc.Never)
 		written = s.replacing(true)
 	}
-	if !written.ended.follows(c.leases.ended) {
-		written.ended = c.leases.ended
+	if !written.ended.follows(s.last) {
+		written.ended = s.last
 	}
 	written.ended.spent = written.ended.stamp != 0
 	written.disposal = c.leases.disposal.finished()
