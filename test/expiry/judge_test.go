@@ -20,6 +20,7 @@ const (
 	likeRedis      = "a command does to its own copy what it would do in Redis"
 	reclaims       = "once all is quiet, a copy stores only what it shows"
 	backsUp        = "a backup gives a key no deadline only if some of it really has none, and never an early one"
+	staysFiled     = "a key stays filed under the same keeper, and by the same time, until what it hid by then is destroyed"
 	collectsUnseen = "collection changes no answer"
 	totalsAgree    = "a key's lengths and totals are those of what it shows"
 )

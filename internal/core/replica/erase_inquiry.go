@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/schedule"
 )
@@ -24,6 +25,8 @@ type inquiry struct {
 	dueBy  hlc.Timestamp
 	past   hlc.Vector
 	rounds int // that have ended
+	// inFifth means that it began before version.Sixth.
+	inFifth bool
 
 	// These are of the round that is open. Number is random, as a probe's is.
 	number   uint64
@@ -33,16 +36,24 @@ type inquiry struct {
 }
 
 const (
-	// The first round learns of the writes, and the second of the marks that hide what has expired. A key that is in constant
-	// use then takes three steps to dispose of that, and may have two left of an earlier disposal (cell/disposal.go).
-	// Each step files the key under a later time, so each needs a round.
-	inquiryRounds = 2 + 3 + 2
+	// The first round learns of the writes, and the second of the marks that hide what has expired. The third ends only when all
+	// of that has been destroyed, since until then its key stays filed under an earlier time (cell.OwedSince).
+	inquiryRounds = 3
+	// Before version.Sixth each of a disposal's three steps files the key under a later time, and so needs a round. So do two that
+	// may be left of an earlier disposal, and the marks between the two, which can only be allowed for.
+	roundsInFifth = 2 + 3 + 2 + 2
 	// reaskAfter is how soon an unanswered question is put again. A leader that is not ready says nothing.
 	reaskAfter = time.Second
 )
 
-func (q *inquiry) learnWrites() bool   { return q.reach(1) }
-func (q *inquiry) learnReclaims() bool { return q.reach(inquiryRounds) }
+func (q *inquiry) learnWrites() bool { return q.reach(1) }
+
+func (q *inquiry) learnReclaims() bool {
+	if q.inFifth = q.inFifth || q.Peers.Version() < version.Sixth; q.inFifth {
+		return q.reach(roundsInFifth)
+	}
+	return q.reach(inquiryRounds)
+}
 
 func (q *inquiry) reach(rounds int) bool {
 	if q.rounds >= rounds {
@@ -110,6 +121,7 @@ func (r *Replica) answerQuestion(asker topology.NodeID, asked question) {
 		return
 	}
 	r.Peers.Work()
+	r.reclaimer.awaitedBy = max(r.reclaimer.awaitedBy, asked.reclaimedBy)
 	r.Frontier.Await(asked.past)
 	r.Settle(asked.past, reaskAfter, func(response command.Response) {
 		if response.Error != nil || r.regional.HoldsSpans() {

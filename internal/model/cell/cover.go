@@ -18,6 +18,8 @@ type standing struct {
 	passed hlc.Timestamp
 	// last is the latest choice whose deadline has come, of those that no longer stand.
 	last ending
+	// recalled means that later marks are left out.
+	recalled bool
 }
 
 type standingChoice struct {
@@ -54,7 +56,7 @@ func (s *standing) load(c *Cell, latestMark hlc.Timestamp) {
 	if c.deadline.Over() {
 		s.passed = max(s.passed, c.deadline.At)
 	}
-	s.passed = min(s.passed, latestMark)
+	s.passed, s.recalled = min(s.passed, latestMark), latestMark != hlc.Never
 	for origin := range Strong + 1 {
 		s.add(s.leases.choices[origin], origin, inLeases)
 	}
@@ -133,12 +135,13 @@ func (s *standing) firstDeadlineAfter(after, knew hlc.Timestamp) hlc.Timestamp {
 	return first
 }
 
-// terms visits an origin's standing addition, and then the earlier ones that still stand behind it.
+// terms visits an origin's standing addition, and then the earlier ones that still stand behind it. Those count as no
+// lease when an earlier time is recalled, since the deadline that hid them then may be forgotten.
 func (s *standing) terms(origin Origin) iter.Seq[*addition] {
 	return func(yield func(*addition) bool) {
 		gone := max(s.replaced[origin], s.deletion.took[origin])
 		for added := &s.additions[origin]; added != nil && added.stamp > gone; added = added.earlier {
-			if !yield(added) {
+			if !yield(added) || s.recalled {
 				return
 			}
 		}

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"cmp"
+
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
@@ -8,7 +10,8 @@ import (
 // A quiet key is rid of its hidden writes in one step, since no lease can be on its way. A key that is in constant use is
 // never quiet, so it takes three:
 //
-//  1. A write that finds hidden writes posts a disposal, which says below which stamps they are.
+//  1. A write that finds hidden writes posts a disposal, which says below which stamps they are. From version.Sixth the keeper
+//     may do that too, since a key can be kept busy by removals alone.
 //  2. The horizon passes that write. Every lease that was made without knowing of the disposal has now arrived.
 //     The key's keeper confirms the disposal.
 //  3. The horizon passes the confirmation. Every lease that was made from one of those has now arrived too.
@@ -23,6 +26,8 @@ type disposal struct {
 	// confirmed is zero before step 2, and hlc.Never after step 3.
 	confirmed hlc.Timestamp
 	below     Stamps
+	// since is what OwedSince was as it was posted. It begins with version.Sixth.
+	since hlc.Timestamp
 }
 
 func (d disposal) pending() bool { return d.posted != 0 && d.confirmed != hlc.Never }
@@ -31,7 +36,7 @@ func (d disposal) finished() disposal {
 	if d.posted == 0 {
 		return disposal{}
 	}
-	return disposal{posted: d.posted, confirmed: hlc.Never}
+	return disposal{posted: d.posted, confirmed: hlc.Never, since: d.since}
 }
 
 func (d disposal) join(other disposal) disposal {
@@ -41,7 +46,7 @@ func (d disposal) join(other disposal) disposal {
 	case d.posted < other.posted:
 		return other
 	}
-	return disposal{d.posted, max(d.confirmed, other.confirmed), d.below.earlier(other.below)}
+	return disposal{d.posted, max(d.confirmed, other.confirmed), d.below.earlier(other.below), max(d.since, other.since)}
 }
 
 // DisposalStep returns the time that the horizon must pass for a disposal's next step, or zero if none is pending.
@@ -50,6 +55,53 @@ func (c *Cell) DisposalStep() hlc.Timestamp {
 		return max(d.posted, d.confirmed)
 	}
 	return 0
+}
+
+// OwedSince returns the time under which a key that has something to reclaim is filed, which also decides its keeper.
+//
+// From version.Sixth, nothing but the keeper's work moves that on, and the keeper stays the same meanwhile. So once no keeper
+// has a key filed by some time, all that was hidden by then has been destroyed. Before, each step and each mark moved it.
+func (c *Cell) OwedSince() hlc.Timestamp {
+	d := &c.leases.disposal
+	if d.pending() {
+		return cmp.Or(d.since, c.DisposalStep())
+	}
+	since := c.LastLeaseChange()
+	if !c.leases.ruled {
+		return since
+	}
+	since = min(since, c.firstCome())
+	if d.since == 0 {
+		return since
+	}
+	since = max(since, d.posted)
+	return since - since%hlc.Regions + d.since%hlc.Regions
+}
+
+// firstCome returns the first deadline that has come and may still hide something, or hlc.Never.
+func (c *Cell) firstCome() hlc.Timestamp {
+	var s standing
+	s.load(c, hlc.Never)
+	var after hlc.Timestamp
+	if s.ended.spent {
+		after = s.ended.until
+	}
+	first := hlc.Never
+	note := func(until hlc.Timestamp) {
+		if after < until && until <= max(s.passed, s.last.until) {
+			first = min(first, until)
+		}
+	}
+	s.eachExpiry(func(e expiry) { note(e.until) })
+	for _, chosen := range s.choices() {
+		note(chosen.until)
+	}
+	for origin := range Strong + 1 {
+		for added := range s.terms(origin) {
+			note(added.until)
+		}
+	}
+	return first
 }
 
 // Disposable returns the stamps below which a pending disposal may destroy writes. No lease has covered those since it was posted.
@@ -63,9 +115,19 @@ func (c *Cell) Disposable() Stamps {
 // disposalAfter returns what a write with a lease adds to the disposal.
 func (c *Cell) disposalAfter(stamp hlc.Timestamp, cover *Cover, found Found) disposal {
 	if found.Hidden && c.DisposalStep() == 0 {
-		return disposal{posted: stamp, below: cover.From.earlier(allAt(stamp))}
+		posted := disposal{posted: stamp, below: cover.From.earlier(allAt(stamp))}
+		if found.Ruled {
+			posted.since = c.OwedSince()
+		}
+		return posted
 	}
 	return c.narrowedDisposal()
+}
+
+// Posting returns the keeper's write that posts a disposal.
+func (c *Cell) Posting(stamp hlc.Timestamp) Cell {
+	cover := c.Cover()
+	return Cell{leases: leases{ruled: true, disposal: c.disposalAfter(stamp, &cover, Found{Hidden: true, Ruled: true})}.stored()}
 }
 
 // narrowedDisposal returns the pending disposal, less what the present leases have covered. It is zero if that is no change.
@@ -109,5 +171,5 @@ func (d *disposal) encode(w *wire.Writer) {
 
 func decodeDisposal(r *wire.Reader) disposal {
 	posted := r.ShortStamp()
-	return disposal{posted, decodeNear(r, posted), decodeStamps(r, posted)}
+	return disposal{posted: posted, confirmed: decodeNear(r, posted), below: decodeStamps(r, posted)}
 }

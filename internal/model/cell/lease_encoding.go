@@ -18,6 +18,7 @@ const (
 	hasRuling   = 1 << 16
 	hasEarlier  = 1 << 20
 	hasDeletion = 1 << 24
+	hasSince    = 1 << 25
 )
 
 func (l *leases) mask() (mask uint64) {
@@ -46,6 +47,7 @@ func (l *leases) mask() (mask uint64) {
 	note(hasPassed, l.passed)
 	note(hasEnded, l.ended.stamp)
 	note(hasDisposal, l.disposal.posted)
+	note(hasSince, l.disposal.since)
 	return mask
 }
 
@@ -89,6 +91,9 @@ func (l *leases) encode(w *wire.Writer) {
 	}
 	if mask&hasDisposal != 0 {
 		l.disposal.encode(w)
+	}
+	if mask&hasSince != 0 {
+		encodeNear(w, l.disposal.posted, l.disposal.since)
 	}
 	if mask&hasDeletion != 0 {
 		w.Uint(uint64(l.deletion.ofDeadline))
@@ -155,6 +160,9 @@ func decodeLeases(r *wire.Reader) *leases {
 	}
 	if mask&hasDisposal != 0 {
 		l.disposal = decodeDisposal(r)
+	}
+	if mask&hasSince != 0 {
+		l.disposal.since = decodeNear(r, l.disposal.posted)
 	}
 	if mask&hasDeletion != 0 {
 		stamp := r.ShortStamp()

@@ -24,10 +24,12 @@ type ruling struct {
 type expiry struct {
 	ending
 	origin Origin
+	// from is the earliest stamp that the choices covered which ended with it.
+	from hlc.Timestamp
 }
 
 // rulingBytes is about what a ruling takes when it is encoded.
-const rulingBytes = 48
+const rulingBytes = 64
 
 // removed reports whether some log may have replaced a deadline before it came. If that log's ruling no longer
 // reaches back to it, and no later deadline takes all that it took, the doubt goes to the data.
@@ -54,7 +56,7 @@ func (l *leases) removed(e expiry) bool {
 // eachExpiry visits the deadlines that have come for choices which no longer stand, but for those that were removed.
 func (l *leases) eachExpiry(visit func(expiry)) {
 	if l.ended.stamp != 0 {
-		visit(expiry{ending: l.ended})
+		visit(expiry{ending: l.ended, from: hlc.Never})
 	}
 	for _, r := range l.rulings {
 		if r == nil {
@@ -102,7 +104,7 @@ func (s *standing) reachBack() {
 				before = max(before, e.until)
 			}
 		})
-		chosen.from = chosen.from.earlier(allAt(before))
+		chosen.from = chosen.from.earlier(allAt(min(before, found.from)))
 	}
 }
 
@@ -122,13 +124,18 @@ func (s *standing) rule(by Author) *ruling {
 			r.moved[chosen.origin] = max(r.moved[chosen.origin], chosen.stamp)
 		}
 		if chosen.come {
-			come = append(come, expiry{ending{stamp: chosen.stamp, until: chosen.until}, chosen.origin})
+			come = append(come, expiry{ending{stamp: chosen.stamp, until: chosen.until}, chosen.origin, slices.Min(chosen.from[:])})
 		}
 	}
 	for place := range r.come {
 		for _, e := range come {
 			if e.follows(r.come[place].ending) {
 				r.come[place] = e
+			}
+		}
+		for _, e := range come {
+			if e.until == r.come[place].until {
+				r.come[place].from = min(r.come[place].from, e.from)
 			}
 		}
 		come = slices.DeleteFunc(come, func(e expiry) bool { return e.until >= r.come[place].until })
@@ -165,6 +172,7 @@ func (r *ruling) encode(w *wire.Writer) {
 			w.Byte(byte(e.origin))
 			encodeNear(w, e.stamp, e.until)
 			w.Bool(e.spent)
+			encodeNear(w, e.stamp, e.from)
 		}
 	}
 }
@@ -184,7 +192,7 @@ func decodeRuling(r *wire.Reader) *ruling {
 			r.Fail()
 			break
 		}
-		decoded.come[place] = expiry{ending{stamp, decodeNear(r, stamp), r.Bool()}, origin}
+		decoded.come[place] = expiry{ending{stamp, decodeNear(r, stamp), r.Bool()}, origin, decodeNear(r, stamp)}
 	}
 	return decoded
 }
