@@ -226,11 +226,12 @@ func (c *keyCopy) collect(now, horizon moment) {
 		}
 	}
 	c.changedAt = found
+	plain := c.record.Cell("")
 	switch {
 	case c.record.Leased() && c.record.ReclaimAt() == 0:
 	case quiet:
 		c.commit(now.stamp(), evaluate.Reclaim(c.record))
-	default:
+	case c.record.Hides() || plain.DisposalStep() != 0: // an empty key is left to become quiet
 		c.commit(now.stamp(), evaluate.Dispose(c.record, horizon.stamp(), now.stamp(), c.version))
 	}
 }

@@ -131,6 +131,9 @@ func (c Cell) Rebased(by Author, held Cell, found Found, follows func(Origin, hl
 	}
 	held = held.Merge(held.Adopting())
 	held.leases = held.leases.without(func(origin Origin, stamp hlc.Timestamp) bool { return !follows(origin, stamp) })
+	if found.Ruled {
+		held = held.asFoundBy(by.Stamp, follows)
+	}
 	if ended := held.LastEndBy(by.Stamp); ended != 0 { // which the write would have marked
 		held = held.Merge(Marking(ended))
 		if held.Cover().Leased == allAt(hlc.Never) {
@@ -141,7 +144,7 @@ func (c Cell) Rebased(by Author, held Cell, found Found, follows func(Origin, hl
 	s.load(&held, hlc.Never)
 	cover := s.cover()
 	found.Unleased = found.Unleased || cover.Leased == allAt(hlc.Never)
-	found.Hidden, found.Ruled = false, c.leases.ruled
+	found.Hidden = false
 
 	written := *c.leases
 	if chosen := &written.choices[by.Origin]; chosen.stamp != 0 {
@@ -162,6 +165,44 @@ func (c Cell) Rebased(by Author, held Cell, found Found, follows func(Origin, hl
 	}
 	c.leases = written.stored()
 	return c
+}
+
+// asFoundBy takes from a plain cell whatever else of its lifetime a write cannot have seen. A SET's lease is stored with its value,
+// and a write that replaced that unseen would hide the value, or take its TTL away.
+func (c Cell) asFoundBy(stamp hlc.Timestamp, follows func(Origin, hlc.Timestamp) bool) Cell {
+	if !follows(c.origin, c.stamp) {
+		c = c.withoutValue()
+	}
+	if !follows(c.deadline.origin, c.deadline.stamp) {
+		c.deadline = Deadline{}
+	}
+	seen := *c.leases
+	for origin, r := range seen.rulings {
+		if r != nil && !follows(Origin(origin), r.stamp) {
+			seen.rulings[origin] = nil
+		}
+	}
+	if seen.ended.until > stamp {
+		seen.ended = ending{}
+	}
+	if seen.deletion.ofDeadline > stamp {
+		seen.deletion = deletion{}
+	}
+	seen.passed, seen.disposal = min(seen.passed, stamp), disposal{}
+	c.leases = seen.stored()
+	return c
+}
+
+// LastStrongLifetime returns the stamp of the last strong value or lease that a plain cell has had.
+func (c *Cell) LastStrongLifetime() hlc.Timestamp {
+	last := c.leases.orZero().latest(Strong)
+	if c.origin == Strong {
+		last = max(last, c.stamp)
+	}
+	if c.deadline.origin == Strong {
+		last = max(last, c.deadline.stamp)
+	}
+	return last
 }
 
 // StepForLostReset returns an increment that has lost its reset to a purge, with a step in its place. Original is the increment as it
