@@ -82,7 +82,7 @@ func (j *judge) knowsAny(by *deed, is func(*deed) bool) bool {
 	return slices.ContainsFunc(j.requests, func(d *deed) bool { return by.knows(d) && is(d) })
 }
 
-func (d *deed) removesTTL() bool { return d.verb == del && d.before.end != 0 && d.before.end != never }
+func (d *deed) removesTTL() bool { return d.verb == del && d.foundTTL }
 
 func isChoice(d *deed) bool { return d.chooses }
 
@@ -187,9 +187,11 @@ func (j *judge) judgeRequest(r *deed) {
 	j.requests = append(j.requests, r)
 }
 
-// covers reports whether a choice is for a write: it found the write there, or knew neither of it nor of a deadline that had taken it.
+// covers reports whether a choice is for a write: it found the write there, or knew neither of it nor that its life of the key had ended.
 func (j *judge) covers(x, w *deed) bool {
-	took := func(c *deed) bool { return c.chooses && w.at < c.until && c.until <= x.at && !j.moved(c, x) }
+	took := func(c *deed) bool {
+		return (x.sawCome(c) && w.at < c.until && !j.moved(c, x)) || (c.removesTTL() && w.at < c.at)
+	}
 	return x.after.has(w) || (!x.knows(w) && !j.knowsAny(x, took))
 }
 

@@ -62,6 +62,8 @@ type deed struct {
 	unleased, leased bool
 	// ruled means that its log was at version.Sixth.
 	ruled bool
+	// foundTTL means that the key had a deadline to come, or had expired and was still stored.
+	foundTTL bool
 	writes           [][]byte
 	// ownAt has, for each log, its own deeds at the moment when it got this one.
 	ownAt [logs]deeds
@@ -161,6 +163,7 @@ func (p *play) do(origin int, r request) *deed {
 	var consistent bool
 	d.before, consistent = c.view(d.at)
 	d.after = d.before
+	d.foundTTL = c.record.Deadline().Pending() || (d.before.shown == 0 && c.record.Hides())
 	line := p.line(d)
 	if r.verb != get {
 		reply := c.write(d.at, line)

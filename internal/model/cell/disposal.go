@@ -67,15 +67,10 @@ func (c *Cell) OwedSince() hlc.Timestamp {
 		return cmp.Or(d.since, c.DisposalStep())
 	}
 	since := c.LastLeaseChange()
-	if !c.leases.ruled {
+	if !c.leases.ruled && d.since == 0 {
 		return since
 	}
-	since = min(since, c.firstCome())
-	if d.since == 0 {
-		return since
-	}
-	since = max(since, d.posted)
-	return since - since%hlc.Regions + d.since%hlc.Regions
+	return max(min(since, c.firstCome()), d.posted)
 }
 
 // firstCome returns the first deadline that has come and may still hide something, or hlc.Never.
@@ -127,7 +122,7 @@ func (c *Cell) disposalAfter(stamp hlc.Timestamp, cover *Cover, found Found) dis
 // Posting returns the keeper's write that posts a disposal.
 func (c *Cell) Posting(stamp hlc.Timestamp) Cell {
 	cover := c.Cover()
-	return Cell{leases: leases{ruled: true, disposal: c.disposalAfter(stamp, &cover, Found{Hidden: true, Ruled: true})}.stored()}
+	return Cell{leases: leases{disposal: c.disposalAfter(stamp, &cover, Found{Hidden: true, Ruled: true})}.stored()}
 }
 
 // narrowedDisposal returns the pending disposal, less what the present leases have covered. It is zero if that is no change.
@@ -153,14 +148,26 @@ func (c *Cell) Confirming(stamp hlc.Timestamp) Cell {
 	return Cell{leases: leases{disposal: d}.stored()}
 }
 
-// Disposed returns the write that finishes a disposal, which may take the value and so that value's lease.
-// Before version.Sixth it made an ending of a value that it left too, whose deadline might yet have proved to be removed.
-func (c *Cell) Disposed(below *Stamps, ruled bool) Cell {
-	written := Cell{leases: leases{disposal: c.leases.disposal.finished()}.stored()}
-	if ruled && c.Before(below).stamp == 0 {
+// Disposed returns the write that finishes a disposal, which may take the value and so that value's lease. If more may be
+// hidden by now, it posts the next at once, for the same keeper.
+func (c *Cell) Disposed(below *Stamps, stamp hlc.Timestamp) Cell {
+	last := &c.leases.disposal
+	next := last.finished()
+	if hidden := c.Cover().From.earlier(allAt(stamp)); hidden != *below {
+		owed := c.OwedSince()
+		since := owed + (max(last.posted, owed)-owed)/hlc.Regions*hlc.Regions
+		next = disposal{posted: stamp, below: hidden, since: since}
+	}
+	written := Cell{leases: leases{disposal: next}.stored()}
+	if c.Before(below).stamp == 0 { // the value stays, and its deadline may yet prove to have been removed
 		return written
 	}
 	return written.Merge(c.endingOfValue())
+}
+
+// DisposedInFifth is that before version.Sixth.
+func (c *Cell) DisposedInFifth() Cell {
+	return Cell{leases: leases{disposal: c.leases.disposal.finished()}.stored()}.Merge(c.endingOfValue())
 }
 
 func (d *disposal) encode(w *wire.Writer) {

@@ -155,14 +155,17 @@ func (s *standing) longest(own Origin, unleased bool) (until, knew hlc.Timestamp
 }
 
 // Choosing returns the write of EXPIRE or PERSIST to a key that exists. Its lease covers what is shown, and whatever else other
-// logs have written that this one has not seen expire. Before version.Sixth that began only with the key's present life.
+// logs have written since the last deadline, or DEL of one, that this log has seen. Before version.Sixth that began only with the key's present life.
 func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 	var s standing
 	s.load(c, hlc.Never)
 	cover := c.Cover()
 	began := slices.Min(cover.Leased[:])
-	if found.Unleased || found.Ruled {
+	if found.Unleased {
 		began = slices.Min(cover.From[:])
+	}
+	if found.Ruled {
+		began = min(began, s.deletion.ofDeadline)
 	}
 	chosen := choice{stamp: by.Stamp, until: until}
 	for origin, from := range cover.From {
@@ -198,14 +201,14 @@ func (c Cell) WithLeasesOf(other Cell) Cell {
 
 // Deleting returns what DEL adds to its removal of the value, given the stamps up to which it takes each origin's writes.
 // It replaces the leases with none, so that writes which it did not see go by their own.
-func (c *Cell) Deleting(by Author, found bool, took Stamps) Cell {
-	if !c.Leased() || (!c.Open() && !found) {
+func (c *Cell) Deleting(by Author, found Found, took Stamps) Cell {
+	if !c.Leased() || (!c.Open() && !found.Shown && !found.Hidden) {
 		return Cell{}
 	}
 	written := *c.Setting(by, true).leases
 	written.ruled = true
 	written.deletion.took = took
-	if found && c.Deadline().Phase == Running {
+	if c.Deadline().Phase == Running || (found.Hidden && !found.Shown) {
 		written.deletion.ofDeadline = by.Stamp
 	}
 	return Cell{leases: written.stored()}

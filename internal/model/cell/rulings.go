@@ -24,7 +24,7 @@ type ruling struct {
 type expiry struct {
 	ending
 	origin Origin
-	// from is the earliest stamp that the choices covered which ended with it.
+	// from is the earliest stamp that the choices covered which it cut short, or hlc.Never.
 	from hlc.Timestamp
 }
 
@@ -124,7 +124,11 @@ func (s *standing) rule(by Author) *ruling {
 			r.moved[chosen.origin] = max(r.moved[chosen.origin], chosen.stamp)
 		}
 		if chosen.come {
-			come = append(come, expiry{ending{stamp: chosen.stamp, until: chosen.until}, chosen.origin, slices.Min(chosen.from[:])})
+			ended := expiry{ending{stamp: chosen.stamp, until: chosen.until}, chosen.origin, hlc.Never}
+			if chosen.cut {
+				ended.from = slices.Min(chosen.from[:])
+			}
+			come = append(come, ended)
 		}
 	}
 	for place := range r.come {
@@ -148,7 +152,7 @@ func (s *standing) rule(by Author) *ruling {
 
 // deletion is what the DELs of a key have left.
 type deletion struct {
-	// ofDeadline is the stamp of the last that removed a running deadline.
+	// ofDeadline is the stamp of the last that removed a running deadline, or what one had hidden.
 	ofDeadline hlc.Timestamp
 	// took has the stamp up to which they have removed every write of each origin.
 	took Stamps
