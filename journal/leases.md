@@ -116,6 +116,8 @@ It still excuses two things.
   The write then goes by that deadline, though `TTL` elsewhere had shown more. It takes a cut, or a lifetime shorter than the delay between regions, and the write never outlives a deadline that
   some client really set. The only remedy found is a list of all past deadlines.
 
+From version 6, [rulings](rulings.md) end the second, which took no cut and no short lifetime after all.
+
 ## What is worse than before, with no fault
 
 - **A write just after a deadline does not wait for an extension that is on its way.** If `ap` sends `PERSIST` 15 ms before a count of 1000 expires, `INCR` in `us` 5 ms after the deadline answers 1,

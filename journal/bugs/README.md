@@ -158,6 +158,11 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F5v: A key that both sides left to expire never does](F5v-cancelled-into-no-deadline.md)
 - [F5w: A heal took writes by a deadline that never came](F5w-marked-in-a-backlog.md)
 - [F5x: An expired field returned if another log had set its deadline](F5x-first-deadline-bound-one-origin.md)
+- [N1: A deadline that a DEL had removed in time took a field](N1-removed-deadline-took-a-field.md)
+- [X2: The later of two concurrent TTLs did not always decide](X2-later-choice-did-not-decide.md)
+- [X3: GETDEL left an expired value, which an extension brought back](X3-getdel-left-an-expired-value.md)
+- [X4: A busy key made an erasure end too soon, or never](X4-erasure-and-busy-keys.md)
+- [X5: A struck region's old EXPIRE destroyed a SET that was made after the strike](X5-purge-gave-a-set-an-old-deadline.md)
 - [X1: A restarted region expired keys that had been extended while it was down](X1-restarted-region-expired-keys.md)
 - [F5y: A `PERSIST` that lost brought expired fields into the next life](F5y-persist-that-lost.md)
 - [F5z: At version 3, a backup held an expired hash with no deadline](F5z-backup-revived-an-expired-hash.md)

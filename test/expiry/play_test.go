@@ -64,7 +64,7 @@ type deed struct {
 	ruled bool
 	// foundTTL means that the key had a deadline to come, or had expired and was still stored.
 	foundTTL bool
-	writes           [][]byte
+	writes   [][]byte
 	// ownAt has, for each log, its own deeds at the moment when it got this one.
 	ownAt [logs]deeds
 	promise
