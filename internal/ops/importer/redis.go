@@ -57,7 +57,7 @@ func OpenRedis(ctx context.Context, options redis.Options, databaseChosen bool, 
 // Close ends the connections.
 func (r *Redis) Close() (err error) {
 	for _, each := range r.servers {
-		err = errors.Join(err, each.client.Close())
+		err = errors.Join(err, each.close())
 	}
 	return err
 }

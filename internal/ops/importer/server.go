@@ -35,6 +35,8 @@ type server struct {
 	client *redis.Client
 	// first is what it said when the run began.
 	first info
+	// primary is nil unless it is a replica.
+	primary *server
 	// slots is nil outside a cluster.
 	slots *ownedSlots
 	// expiresFields is false only if it does not know HPTTL.
@@ -86,6 +88,13 @@ func connectAs(ctx context.Context, options redis.Options) (_ *server, err error
 	return s, nil
 }
 
+func (s *server) close() error {
+	if s == nil {
+		return nil
+	}
+	return errors.Join(s.client.Close(), s.primary.close())
+}
+
 func (s *server) runID() string { return s.first["Server"]["run_id"] }
 
 func (s *server) recognize(ctx context.Context, connection *redis.Conn) error {
@@ -134,8 +143,16 @@ func (s *server) fingerprint() string {
 	if s.runID() == "" || saving["rdb_changes_since_last_save"] == "" {
 		return ""
 	}
-	return fmt.Sprintln(s.runID(), s.slots, s.first.history(), s.first["Stats"]["evicted_keys"],
+	own := fmt.Sprintln(s.runID(), s.slots, s.first.history(), s.first["Stats"]["evicted_keys"],
 		saving["rdb_changes_since_last_save"], saving["rdb_last_save_time"], saving["rdb_saves"])
+	if s.primary == nil {
+		return own
+	}
+	// A replica's figures are from before it caught up, and a full resync changes none of them.
+	if theirs := s.primary.fingerprint(); theirs != "" {
+		return own + theirs
+	}
+	return ""
 }
 
 // check returns the server's INFO. It fails with errSourceChanged if what has been read so far may be wrong.
@@ -157,9 +174,12 @@ func (s *server) check(ctx context.Context) (info, error) {
 	return now, nil
 }
 
-// checkWhole is check, and also looks at the slots, which costs more.
+// checkWhole is check, and also looks at the slots and the primary, which costs more.
 func (s *server) checkWhole(ctx context.Context) (info, error) {
 	now, err := s.check(ctx)
+	if err == nil && s.primary != nil {
+		_, err = s.checkPrimary(ctx)
+	}
 	if err != nil || s.slots == nil {
 		return now, err
 	}

@@ -36,6 +36,8 @@ const (
 type Target struct {
 	region string
 	report *record.Report
+	// began is before the first lookup, which must see every write that any region had acknowledged by then.
+	began time.Time
 	// writes go through the Go client, which routes them and repeats them safely.
 	writes  *client.Client
 	sending *semaphore.Weighted
@@ -70,6 +72,7 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	nodes := newClusterClient(answering(ctx, addresses, options), options)
 	t := &Target{
 		report:   report,
+		began:    time.Now(),
 		writes:   writes,
 		sending:  semaphore.NewWeighted(sendingBytes),
 		reads:    fetcher{server: nodes},
@@ -145,62 +148,6 @@ func (t *Target) adoptToken(ctx context.Context, token string) (bool, error) {
 	}
 	t.token.Store(&token)
 	return true, cmp.Or(err, merge.Err())
-}
-
-// lookUp visits what the region has of each key.
-func (t *Target) lookUp(ctx context.Context, keys []string, visit func(index int, present *fetched)) error {
-	err := t.lookups.Acquire(ctx, 1)
-	if err != nil {
-		return err
-	}
-	defer t.lookups.Release(1)
-	index := 0
-	for some := range slices.Chunk(keys, batchKeys) {
-		fetch := t.reads.fetch
-		if t.hasNone(ctx, some) {
-			fetch = fetchMissing
-		}
-		err = fetch(ctx, some, func(found []fetched) error {
-			for at := range found {
-				visit(index, &found[at])
-				index++
-			}
-			return nil
-		})
-		if err != nil {
-			return fmt.Errorf("looking for keys in the cluster: %w", err)
-		}
-	}
-	return nil
-}
-
-// hasNone reports whether the region is sure to have none of the keys. Bare commands wait for the disk one after
-// another, whereas one EXISTS loads all its keys at once. So this is quick, and makes a fetch after it quick too.
-func (t *Target) hasNone(ctx context.Context, keys []string) bool {
-	byNode := map[*redis.Client][]string{}
-	for _, key := range keys {
-		node, err := t.nodes.MasterForKey(ctx, key)
-		if err != nil {
-			return false
-		}
-		byNode[node] = append(byNode[node], key)
-	}
-	var mayHaveSome atomic.Bool
-	var asking sync.WaitGroup
-	for node, own := range byNode {
-		asking.Go(func() {
-			count, err := node.Exists(ctx, own...).Result()
-			if err != nil || count > 0 {
-				mayHaveSome.Store(true)
-			}
-		})
-	}
-	asking.Wait()
-	return !mayHaveSome.Load()
-}
-
-func fetchMissing(_ context.Context, keys []string, visit func([]fetched) error) error {
-	return visit(make([]fetched, len(keys)))
 }
 
 // writer sends one key's requests, each after the last.
