@@ -485,3 +485,5 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [U5: With full disks, the clients shed the deletions that nodes would take](U5-deletions-shed-with-writes.md)
 - [U6: A repeat of the manual's checkout emptied the buyer's new cart](U6-checkout-emptied-the-cart.md)
 - [S24: A node closed a connection because it was itself slow to read a transaction](S24-queued-transaction-closed.md)
+- [O1: An import in a cut overwrote acknowledged writes](O1-import-in-a-cut.md)
+- [O2: An import from a replica did not check its primary](O2-replicas-primary-unchecked.md)
