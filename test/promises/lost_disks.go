@@ -17,6 +17,7 @@ type diskOperator struct {
 	sync.Mutex
 	watching sync.Once
 	replaced []string // since the cluster was last healthy
+	mended   []string // and before that
 	away     bool     // the script is about to put the disks back
 }
 
@@ -41,11 +42,18 @@ func (r *run) giveUpLostDisks() {
 		replacedBefore := len(r.operator.replaced)
 		r.operator.Unlock()
 		awaited, healthy := r.awaitedDisks()
+		var shownByTokens []string
+		if len(awaited) > 0 {
+			shownByTokens, _ = r.disksAwaitedBy(func(onlyTokens bool) bool { return onlyTokens })
+		}
 		r.operator.Lock()
 		if healthy {
+			r.operator.mended = append(r.operator.mended, r.operator.replaced[:replacedBefore]...)
 			r.operator.replaced = r.operator.replaced[replacedBefore:]
 		}
-		if !r.operator.away && slices.ContainsFunc(awaited, r.explainsWait) {
+		// A token can show a loss long after the cluster was healthy again.
+		wasReplaced := func(name string) bool { return slices.Contains(r.operator.mended, name) }
+		if !r.operator.away && (slices.ContainsFunc(awaited, r.explainsWait) || slices.ContainsFunc(shownByTokens, wasReplaced)) {
 			out, _ := r.admin("strike", append(awaited, "--accept-loss")...)
 			r.say("strike %v: %s", awaited, lastLine(out))
 		}
@@ -64,17 +72,23 @@ func (r *run) explainsWait(name string) bool {
 
 // awaitedDisks returns the nodes for whose earlier disks `status` says that some shard waits, and whether it says that all is well.
 func (r *run) awaitedDisks() (names []string, healthy bool) {
+	return r.disksAwaitedBy(func(bool) bool { return true })
+}
+
+// disksAwaitedBy is awaitedDisks for some kinds of wait.
+func (r *run) disksAwaitedBy(counts func(onlyTokens bool) bool) (names []string, healthy bool) {
 	var overview struct {
 		Healthy bool
 		Blocked []struct {
 			WaitingFor []string `json:"waiting_for"`
 			LostDisks  bool     `json:"lost_disks"`
+			OnlyTokens bool     `json:"only_tokens"`
 		}
 	}
 	out, _ := r.admin("status", "--json")
 	json.NewDecoder(strings.NewReader(out)).Decode(&overview)
 	for _, blockage := range overview.Blocked {
-		if blockage.LostDisks {
+		if blockage.LostDisks && counts(blockage.OnlyTokens) {
 			names = append(names, blockage.WaitingFor...)
 		}
 	}

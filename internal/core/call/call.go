@@ -59,6 +59,7 @@ func PastAfter(request *command.Request, seen command.Past, region hlc.Region) c
 	if seen.Complete = 1 << region; !seen.Vector.Within(past.Vector) {
 		past = past.Merge(seen)
 	}
+	past.Era = max(past.Era, seen.Era)
 	return past
 }
 

@@ -25,6 +25,7 @@ type census struct {
 	// asking has the removed machines to which a question is under way.
 	asking   map[topology.NodeID]bool
 	leftover leftoverFetch
+	survey   unlistedSurvey
 }
 
 type heardCopy struct {

@@ -117,6 +117,8 @@ type Host struct {
 	// AskRemoved asks a machine that the map has removed what it has of a log. It calls done once, as a later event of the core,
 	// and within a few seconds: with nil if there was no answer.
 	AskRemoved func(machine topology.NodeID, log peers.Address, done func(*recovery.Copy))
+	// Unlisted is nil if the node has no configuration but its map.
+	Unlisted Unlisted
 
 	LogBytes           int // kept for a lagging member, which past this gets a snapshot
 	ChunkBytes         int // of entries or rows in one message

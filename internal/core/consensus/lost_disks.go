@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -15,6 +17,12 @@ type DiskOrders map[topology.NodeID]uint64
 func (h *Host) diskGivenUp(machine topology.NodeID) bool {
 	boot, given := h.DiskOrders[machine]
 	return given && boot == h.BootOf(machine)
+}
+
+// EarlierDisksGivenUp reports whether such orders stand for most of the log's members.
+func (g *Group) EarlierDisksGivenUp() bool {
+	givenUp := slices.DeleteFunc(slices.Clone(g.config.Roster), func(machine topology.NodeID) bool { return !g.diskGivenUp(machine) })
+	return len(givenUp) > g.config.Seats/2
 }
 
 // keepVerdict notes on the disk that a memento has shown it to be old, since a reboot takes the memento.

@@ -118,10 +118,13 @@ const longestBetweenDecisions = 50 * time.Millisecond
 // heardOutsiders reports whether nothing outside the roster stands in the way of this member's recovery, and if not
 // works towards that.
 func (r *recoverer) heardOutsiders(decision recovery.Decision) bool {
+	c := &r.census
+	if decision.MayLose() && !c.clearOfUnlisted() {
+		return false
+	}
 	if !decision.MayLose() || len(r.config.Outsiders) == 0 {
 		return true
 	}
-	c := &r.census
 	c.ask()
 	if !c.complete() {
 		return false
@@ -269,7 +272,9 @@ func (r *recoverer) pressForRegistration() {
 func (r *recoverer) appendEntry() {
 	a := r.attempt
 	point := raftlog.Point{Term: a.term, Index: r.member.state().last.Index + 1}
-	entry := encodeRecovery(recovery.Voters{Incoming: r.newVoters()}, a.decision.Doubt, a.decision.History(a.term))
+	doubt := a.decision.Doubt
+	doubt.Accepted = r.regional() && r.Peers.Version() >= version.Sixth && a.decision.LossAccepted()
+	entry := encodeRecovery(recovery.Voters{Incoming: r.newVoters()}, doubt, a.decision.History(a.term))
 
 	r.logger.Info("bootstrapping the group", "term", point.Term, "index", point.Index, "proven", a.decision.Doubt.None())
 	r.Counters["foundings"]++

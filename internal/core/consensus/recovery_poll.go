@@ -70,9 +70,13 @@ func (r *recoverer) struckByAnyMember(machine topology.NodeID) bool {
 
 // describeWait tells an operator what a group that has no leader waits for, and which orders would end that.
 func (r *recoverer) describeWait(report *status.Group, decision recovery.Decision, cluster *topology.Map) {
+	if unlisted := r.census.awaitedUnlisted(); decision.MayLose() && len(unlisted) > 0 {
+		report.WaitingFor, report.Outsiders, report.Trustable = unlisted, unlisted, decision.Doubt.Trustable()
+		return
+	}
 	if decision.MayLose() && r.census.complete() {
 		decision = r.census.among(decision)
-	} else if decision.MayLose() && len(r.config.Outsiders) > 0 {
+	} else if decision.MayLose() && len(r.config.Outsiders)+len(r.census.unlisted()) > 0 {
 		// Only the proposer knows whether it waits for outsiders, but the word that would end that must cover this member too.
 		decision.Trustable = decision.Doubt.Trustable()
 	}

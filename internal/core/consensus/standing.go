@@ -10,7 +10,8 @@ import "time"
 // of the voters, and so from one that must promise any such unclean recovery, or that is said to be powered off: a
 // strike leaves out no majority that may be running. A promise takes a new ID, which ends such answers. The unclean
 // recovery then waits until strikeWait after the last that there can have been. That rests on no clock's reading, but
-// on no monotonic clock running a sixth slower than another.
+// on no monotonic clock running a sixth slower than another. A token from after such a recovery also says
+// so by its era, which a member checks with no clock at all (replica/standing.go).
 const (
 	StandingLasts = 5 * time.Second
 	strikeWait    = 6 * time.Second

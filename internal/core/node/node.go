@@ -85,6 +85,8 @@ type Config struct {
 	CopyStores func(done func())
 	// AskRemoved is as in consensus.Host. The other machine answers with Node.CopyOf.
 	AskRemoved func(machine topology.NodeID, log peers.Address, done func(*recovery.Copy))
+	// Unlisted, unless nil, is as in consensus.Host. It may call back from anywhere if AskRemoved may.
+	Unlisted consensus.Unlisted
 	// CheckWrite, unless nil, may refuse a causal or eventual write at the last
 	// moment before this node submits it. DrainWrites waits out those that it let pass.
 	CheckWrite func(*command.Request) *command.Error

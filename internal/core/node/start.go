@@ -135,6 +135,9 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		CheckWrite:    config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}
 	n.AtLeisure = func() bool { return !n.Busy && n.inProgress <= 1 }
+	if config.Unlisted != nil {
+		n.Unlisted = unlistedInLane{config.Unlisted, n}
+	}
 	n.setUpBraids()
 	n.Crowded = func() bool { return n.load() > n.limits.Requests/2 }
 	n.Foreseen = n.Cache.Foreseen
@@ -182,4 +185,14 @@ func (n *Node) askRemoved(machine topology.NodeID, log peers.Address, done func(
 	n.shared.config.AskRemoved(machine, log, func(theirs *recovery.Copy) {
 		n.post(func() { done(theirs) })
 	})
+}
+
+// unlistedInLane makes each answer an event of the lane that asked.
+type unlistedInLane struct {
+	consensus.Unlisted
+	lane *Node
+}
+
+func (u unlistedInLane) Ask(name string, log peers.Address, done func(*recovery.Copy)) {
+	u.Unlisted.Ask(name, log, func(theirs *recovery.Copy) { u.lane.post(func() { done(theirs) }) })
 }

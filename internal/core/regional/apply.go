@@ -48,6 +48,7 @@ const (
 	retractRemnantsCommand
 	redoCommand
 	bundleCommand
+	settleHolesCommand
 	endOfCommands
 )
 
@@ -88,6 +89,7 @@ func (m *Machine) Begin(term uint64, encoded []byte) {
 		m.reading = hlc.Reading{}
 	}
 	m.streams.beginEntry(term, p.clock, p.lease)
+	m.repair.endStop(p.clock)
 	m.data.feed.age(p.elapsed)
 	m.advance(p.clock, p.frontier)
 	m.data.age(p.elapsed)
@@ -144,6 +146,8 @@ func (m *Machine) Apply(encoded []byte) error {
 		m.applyReclaim(r)
 	case redoCommand:
 		m.applyRedo(redoStep(r.Byte()), r.Stamp(), r.Rest())
+	case settleHolesCommand:
+		m.repair.applySettleHoles(r.Stamp())
 	case resumeCommand:
 		m.repair.applyResume(r.Fixed(), r.Stamp(), DecodeHistory(r))
 	case fenceCommand:

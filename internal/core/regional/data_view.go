@@ -20,16 +20,19 @@ type view struct {
 	withdrawals uint64
 	// covered is a past of which the table shows every write.
 	covered hlc.Vector
+	// holes has the times for which the core must look into a token, at any level.
+	holes *Holes
+	era   command.Era
 	// until ends that, for any past but the empty one. A core that stands still cannot withdraw its view, so readers must look.
 	until time.Duration
 	// confirmed is the greatest ticket whose reads the table may answer, whatever their key.
 	confirmed uint64
 }
 
-func (d *data) publishView(answering *table.Table, covered hlc.Vector, until time.Duration, confirmed uint64) {
+func (d *data) publishView(answering *table.Table, covered hlc.Vector, holes *Holes, era command.Era, until time.Duration, confirmed uint64) {
 	shared := d.view.Load()
-	if shared == nil || shared.covered != covered || shared.until != until || shared.confirmed != confirmed {
-		d.view.Store(&view{answering, d.withdrawals, covered, until, confirmed})
+	if shared == nil || shared.covered != covered || shared.holes != holes || shared.era != era || shared.until != until || shared.confirmed != confirmed {
+		d.view.Store(&view{answering, d.withdrawals, covered, holes, era, until, confirmed})
 	}
 }
 
@@ -50,6 +53,12 @@ func (d *data) RevokeView() {
 // Withdrawals counts the calls of RevokeView.
 func (d *data) Withdrawals() uint64 { return d.withdrawals }
 
+// MayTouchHole reports whether a token must be looked into before TryRead may answer it. Any goroutine may call it.
+func (d *data) MayTouchHole(past hlc.Vector) bool {
+	shared := d.view.Load()
+	return shared == nil || shared.holes.Touch(past)
+}
+
 // TryRead is as in table.Table, but fails unless the key's state includes all of past. It returns that state's past.
 // A ticket other than zero must have been confirmed.
 func (d *data) TryRead(
@@ -59,10 +68,10 @@ func (d *data) TryRead(
 	if before == nil || ticket > before.confirmed {
 		return seen, false
 	}
-	if !past.Within(before.covered) || past != (hlc.Vector{}) && now >= before.until {
+	if !past.Within(before.covered) || before.holes.Touch(past) || past != (hlc.Vector{}) && now >= before.until {
 		return seen, false
 	}
 	before.table.TryRead(key, into)
 	after := d.view.Load()
-	return command.Past{Vector: into.Vector()}, after != nil && after.withdrawals == before.withdrawals && !into.Missed()
+	return command.Past{Vector: into.Vector(), Era: before.era}, after != nil && after.withdrawals == before.withdrawals && !into.Missed()
 }

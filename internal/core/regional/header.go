@@ -84,6 +84,9 @@ func (h *header) encode(w *wire.Writer) {
 	if h.version >= version.Fourth {
 		h.redo.encode(w)
 	}
+	if h.version >= version.Sixth {
+		h.stops.Encode(w)
+	}
 }
 
 func (h *header) decode(r *wire.Reader) {
@@ -115,6 +118,9 @@ func (h *header) decode(r *wire.Reader) {
 	}
 	if h.version >= version.Fourth {
 		h.redo = decodeRedoHeader(r)
+	}
+	if h.version >= version.Sixth {
+		h.stops = DecodeSilences(r)
 	}
 }
 

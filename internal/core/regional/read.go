@@ -34,13 +34,17 @@ func (m *Machine) Latest() hlc.Timestamp {
 // Readers rely on what it covers only before until, by the monotonic clock.
 func (m *Machine) PublishView(closed hlc.Timestamp, until time.Duration) {
 	invariant.Check(8, m.repair.Serving(), "a shard that is not serving was shown to readers")
+	if m.repair.AmidRedo() { // each read must then be looked at in the core
+		m.data.view.Store(nil)
+		return
+	}
 	covered := m.repair.shownFrontier()
 	covered[m.region] = closed
 	var confirmed uint64
 	if m.Regained() && !m.HasGap(m.region) { // or else each bare read must be looked at in the core
 		confirmed = m.confirmed
 	}
-	m.data.publishView(m.Table(), m.streams.beforeGaps(covered), until, confirmed)
+	m.data.publishView(m.Table(), m.streams.beforeGaps(covered), m.repair.Holes(), m.repair.Era(), until, confirmed)
 }
 
 // Settled returns the time up to which every write of every origin is visible here.

@@ -2,6 +2,7 @@ package regional
 
 import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
@@ -23,7 +24,10 @@ type repair struct {
 	stagedLedger *once.Ledger
 	rewritten    *backlog.Queue // only in a purge
 
-	lost lostHistory
+	lost  lostHistory
+	holes holeIndex
+	// outlasted is no part of the replicated state.
+	outlasted command.Era
 }
 
 // repairHeader is repair's share of the header.
@@ -51,11 +55,13 @@ type repairHeader struct {
 	purge  purge
 
 	redo redoHeader
+	// stops lists the latest times for which the log stood still, until a recovery that lost nothing (see holes.go).
+	stops Silences
 }
 
 // open starts from a header, once data has. If that is a checkpoint's, restore must follow.
 func (r *repair) open(h repairHeader) {
-	r.repairHeader = h
+	r.repairHeader, r.holes = h, holeIndex{}
 	if r.standIn.active {
 		r.openStandIn()
 	}

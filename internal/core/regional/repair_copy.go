@@ -114,7 +114,9 @@ func (r *repair) applyBeginCopy(id uint64, saved []byte, rewinds Rewinds) Outcom
 		return refused
 	}
 	r.abandonCopy()
-	r.endRedo()
+	if !r.redoOutlastsCopy(rewinds) {
+		r.endRedo()
+	}
 	serving := r.Serving()
 	r.copy = copying{id: id, afresh: afresh, rewinds: rewinds, source: from}
 	if rewinds.Any() {
@@ -254,7 +256,9 @@ func (r *repair) dependOn(from source) {
 func (r *repair) abandonCopy() {
 	r.dropRewritten()
 	if r.staged != nil {
-		r.endRedo()
+		if !r.Redoing() { // or it is from an earlier copy
+			r.endRedo()
+		}
 		r.data.retire(r.staged, r.data.lastTable)
 	} else if r.Copying() {
 		r.claimStrays() // the rows merged so far may now be nowhere else

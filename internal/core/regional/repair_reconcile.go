@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -33,7 +34,9 @@ func (r *repair) Recovered(term uint64, doubt recovery.Doubt) {
 	if !r.Reconciling() && !doubt.None() {
 		r.streams.kept = r.streams.Whole().Meet(r.streams.Closed())
 	}
-	if !doubt.None() {
+	if doubt.None() {
+		r.noteStop()
+	} else {
 		r.purge.bound = 0
 	}
 	r.doubt = r.doubt.And(doubt)
@@ -97,7 +100,7 @@ func ResumeAfter(term uint64, fence hlc.Timestamp, remembered ClosedLineage) []b
 
 func (r *repair) applyResume(term uint64, fence hlc.Timestamp, remembered ClosedLineage) {
 	if term == r.streams.term && r.Reconciling() && !r.Tainted() {
-		rewrittenFrom := r.RewrittenFrom()
+		last := r.endingOfDoubt()
 		r.purge.step = notPurging
 		r.doubt, r.streams.positions[r.region].Fenced = recovery.Doubt{}, fence
 		r.dropStandIn() // which lacks whatever has been taken back
@@ -107,7 +110,7 @@ func (r *repair) applyResume(term uint64, fence hlc.Timestamp, remembered Closed
 		if remembered.Continues(r.streams.ClosedLineage(r.region)) && !named.Continues(remembered) {
 			own.Epoch, r.streams.lineages[r.region] = remembered.epoch, &remembered.Lineage // as for a stream that was taken back only in part
 		}
-		r.beginEpoch(0, ending{final: true, rewrittenFrom: rewrittenFrom})
+		r.beginEpoch(0, last)
 		r.streams.openAllGaps()
 		r.streams.resumedIn = r.streams.positions[r.region].Epoch
 	}
@@ -154,6 +157,10 @@ func (r *repair) beginEpoch(after hlc.Timestamp, last ending) {
 	own := &r.streams.positions[r.region]
 	last.epoch = own.Epoch
 	last.closed = own.Closed
+	last.redoes = r.Redoing() && *r.data.logVersion >= version.Sixth
+	if last.settles {
+		r.stops = nil
+	}
 	r.streams.lineages[r.region] = r.streams.lineages[r.region].then(last)
 	own.Epoch = max(r.streams.clock, own.Closed, own.Epoch, after) + 1
 	r.advance(own.Epoch, hlc.Vector{})

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -13,25 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// This file is frozen. Only a log of version.Fourth begins a redo, and only a leader of release 18d0064d has it write anything.
-// It is kept so that such logs replay to the same rows. Since then a region waits for its disks instead (consensus/recovery/lost.go).
-//
-// A region's own disks may come back after a recovery has given up the writes that only they have. Those cannot be merged
-// as they are: every region has closed their times, and may have collected the tombstones of what followed them. So the
-// rewind keeps the old table and stream, and once the region serves, it redoes each of their keys by one new write.
-//
-//  1. A key is redone only if the old table has had every write that the present one has had. So nobody has since
-//     overwritten, removed or repeated anything there. The key's vector shows that, whatever has been collected. A copy
-//     raises every vector, so the source's are judged as they come. A missing key goes by all that were dropped whole.
-//  2. Nor is it redone if the lost stream has a publication for it, if one of its ids has been used since, or if it
-//     depends on another region's writes that were given up. Nor if it has become strong-only, or evaluate.MayRedo objects.
-//  3. A write that is still on its way must win. So the new cells bear the start of the present epoch as their stamp, and
-//     the redo waits until the region shows all that was written by then. Until it ends, the region claims to have
-//     settled only what came before, so no horizon passes those cells. A removal on its way is concurrent with them.
-//  4. The ids are streamed as doubtful before any write, and with their replies after their own.
-//  5. Any other copy ends the redo. Whatever is not redone stays in the stores that were set aside.
-//
-// This file keeps what is needed, and redo.go makes the writes.
+// This file keeps the old table and stream for a redo. The rules are in redo.go, and those of version.Fourth in redo_fourth.go.
 
 // redoStep is how far a redo has come. Each step from screening on is one pass through the lost stream. The numbers are stored.
 type redoStep byte
@@ -40,7 +23,7 @@ const (
 	notRedoing redoStep = iota
 	judgingRows
 	screening
-	doubtingIDs
+	doubtingIDs // only at version.Fourth
 	redoingKeys
 )
 
@@ -117,6 +100,9 @@ func (r *repair) Redoing() bool { return r.redo.step >= screening }
 // beginRedo comes as a copy is staged. It does nothing unless that gives up writes which can be redone.
 func (r *repair) beginRedo() {
 	from := &r.copy.source
+	if r.copy.rewinds[r.region] && *r.data.logVersion >= version.Sixth {
+		r.beginRedoOfHole()
+	}
 	if !r.copy.rewinds[r.region] || *r.data.logVersion != version.Fourth {
 		return
 	}
@@ -162,7 +148,7 @@ func (h ClosedLineage) keptOf(other ClosedLineage) (through hlc.Timestamp, known
 
 // judgeRow looks at a row of the source's table.
 func (r *repair) judgeRow(name, row []byte) {
-	if r.redo.step != judgingRows {
+	if r.redo.step != judgingRows || *r.data.logVersion > version.Fourth {
 		return
 	}
 	if key, vector := table.VectorIn(name, row); !vector.Within(r.redo.seen) {
@@ -185,8 +171,13 @@ func (r *repair) keepForRedo(from source) {
 }
 
 // verdictsSpace is named for the copy's table, since an earlier copy's rows stay until the next checkpoint.
+// From version.Sixth a copy writes none, and a redo may outlast a later one, so the name is the old table's.
 func (r *repair) verdictsSpace() disk.Space {
-	return r.data.space.Sub(binary.AppendUvarint([]byte{verdictsSpace}, r.data.lastTable)...)
+	number := r.data.lastTable
+	if *r.data.logVersion >= version.Sixth {
+		number = r.redo.table
+	}
+	return r.data.space.Sub(binary.AppendUvarint([]byte{verdictsSpace}, number)...)
 }
 
 func (r *repair) openRedo() {
@@ -197,6 +188,11 @@ func (r *repair) openRedo() {
 	if r.Redoing() {
 		r.lost.table, r.lost.stream = r.data.openTable(r.redo.table), backlog.New(r.streams.spareSpace())
 	}
+}
+
+// redoOutlastsCopy reports whether a redo goes on after another copy, which must leave this region's stream as it is.
+func (r *repair) redoOutlastsCopy(rewinds Rewinds) bool {
+	return r.Redoing() && *r.data.logVersion >= version.Sixth && !rewinds[r.region] && !r.Tainted()
 }
 
 func (r *repair) endRedo() {
@@ -249,3 +245,62 @@ func (l *lostHistory) unsaved() int {
 	}
 	return l.verdicts.Unsaved()
 }
+
+// RedoRound is the most records that one command takes.
+const RedoRound = 96
+
+// RedoneFrom returns the earliest stamp with which this history may have redone writes that it gave up of another, or hlc.Never.
+// The recovery that gave them up began one epoch, and the return of their disks must have begun a later one.
+func (h ClosedLineage) RedoneFrom(lost ClosedLineage) hlc.Timestamp {
+	depth, known := h.shared(lost)
+	returned := 0
+	if known {
+		returned = depth - h.forgotten + 2
+	}
+	switch {
+	case !h.GaveUp(lost) || returned > len(h.endings):
+		return hlc.Never
+	case returned == len(h.endings):
+		return h.epoch
+	}
+	return h.endings[returned].epoch
+}
+
+func (m *Machine) mayHaveUsed(key, id []byte) bool {
+	if len(id) == 0 {
+		return false
+	}
+	_, found := m.data.ledger.Recall(key, m.data.scoped(m.region, id))
+	return found || m.data.marked(key)
+}
+
+func (m *Machine) commitReceipt(record *table.Record, key []byte, answered receipt) {
+	m.commit(record, cell.Delta{Key: key}, answered, m.streams.author(record.Vector()).Stamp, hlc.Vector{})
+}
+
+// readAheadOfRedo sends for both copies of the keys of the next two rounds.
+func (m *Machine) readAheadOfRedo(store disk.Store) {
+	lost := &m.repair.lost
+	if lost.verdicts != nil {
+		lost.verdicts.ReadAhead(store)
+	}
+	if !m.MayRedo() {
+		return
+	}
+	lost.stream.ReadAhead(store)
+	visited := 0
+	lost.stream.Read(m.repair.redo.after, func(stamp hlc.Timestamp, record []byte) bool {
+		if stamp > lost.fetched {
+			key := cell.KeyOf(wire.NewReader(cellsIn(record)))
+			m.data.table.Prefetch(store, "", key, true)
+			if lost.fetched = stamp; m.repair.redo.step == redoingKeys || m.version >= version.Sixth {
+				lost.table.Prefetch(store, "", key, true)
+			}
+		}
+		visited += 1 + len(record)/largeRecordBytes
+		return visited < 2*RedoRound
+	})
+}
+
+// largeRecordBytes is how much of a record counts as one more, so that a round goes through few of a queue's chunks.
+const largeRecordBytes = 1024

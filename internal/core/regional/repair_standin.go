@@ -74,7 +74,7 @@ func (r *repair) setAside(serving bool) {
 	if !serving {
 		r.dropStandIn()
 	}
-	if r.Redoing() { // which has taken it over
+	if r.lost.table == r.data.table { // a redo has taken it over
 		return
 	}
 	if !serving || r.standIn.active {

@@ -28,6 +28,9 @@ type ending struct {
 	// rewrittenFrom is not zero if a purge ended the epoch. The writes from then on left the origin only in later
 	// epochs, and as the purge had rewritten them. Such an ending is final.
 	rewrittenFrom hlc.Timestamp
+	// These are from version.Sixth (see holes.go). Unasked means that no operator had accepted what a final ending gave up.
+	// Settles means that no earlier ending leaves a hole any more. Redoes means that the next epoch begins with a redo under way.
+	unasked, settles, redoes bool
 }
 
 // The kinds of ending, as they are encoded. Version.First has no purged one.
@@ -37,23 +40,42 @@ const (
 	purgedEnding
 )
 
+// The marks that are added to a kind.
+const (
+	unaskedMark byte = 0x10 << iota
+	settlesMark
+	redoesMark
+	endingMarks = unaskedMark | settlesMark | redoesMark
+)
+
+func (e ending) marks() (marks byte) {
+	for index, marked := range [...]bool{e.unasked, e.settles, e.redoes} {
+		if marked {
+			marks |= unaskedMark << index
+		}
+	}
+	return marks
+}
+
 func (e ending) encode(w *wire.Writer) {
 	w.Stamp(e.epoch)
 	w.Stamp(e.closed)
 	switch {
 	case e.rewrittenFrom != 0:
-		w.Byte(purgedEnding)
+		w.Byte(purgedEnding | e.marks())
 		w.Stamp(e.rewrittenFrom)
 	case e.final:
-		w.Byte(finalEnding)
+		w.Byte(finalEnding | e.marks())
 	default:
-		w.Byte(openEnding)
+		w.Byte(openEnding | e.marks())
 	}
 }
 
 func decodeEnding(r *wire.Reader) ending {
 	e := ending{epoch: r.Stamp(), closed: r.Stamp()}
 	kind := r.Byte()
+	e.unasked, e.settles, e.redoes = kind&unaskedMark != 0, kind&settlesMark != 0, kind&redoesMark != 0
+	kind &^= endingMarks
 	e.final = kind != openEnding
 	if kind == purgedEnding {
 		e.rewrittenFrom = r.Stamp()

@@ -19,24 +19,24 @@ func historyOf(epoch, closed hlc.Timestamp, endings ...ending) ClosedLineage {
 
 // Every history begins in epoch 10.
 func TestWhichHistoryGaveUpWhich(t *testing.T) {
-	recovered := historyOf(60, 90, ending{10, 50, true, 0})
+	recovered := historyOf(60, 90, ending{epoch: 10, closed: 50, final: true})
 	var many []ending
 	for epoch := range hlc.Timestamp(2 * maxEndings) {
-		many = append(many, ending{10 + epoch, 10 + epoch, false, 0})
+		many = append(many, ending{epoch: 10 + epoch, closed: 10 + epoch})
 	}
 	for name, test := range map[string]struct {
 		first, second             ClosedLineage
 		firstGaveUp, secondGaveUp bool
 	}{
-		"the same epoch":                      {recovered, historyOf(60, 70, ending{10, 50, true, 0}), false, false},
+		"the same epoch":                      {recovered, historyOf(60, 70, ending{epoch: 10, closed: 50, final: true}), false, false},
 		"empty disks":                         {recovered, Position{}.ClosedLineage(nil), false, false},
 		"a snapshot of what was kept":         {recovered, historyOf(10, 50), false, false},
 		"a snapshot of more":                  {recovered, historyOf(10, 51), true, false},
-		"more than an operator vouched for":   {historyOf(60, 90, ending{10, 50, false, 0}), historyOf(10, 51), false, false},
-		"a recovery that is yet to be seen":   {historyOf(60, 50, ending{10, 50, true, 0}), historyOf(10, 70), false, false},
-		"more than a second recovery kept":    {historyOf(70, 90, ending{10, 50, true, 0}, ending{60, 30, true, 0}), historyOf(10, 40), true, false},
-		"a trusted restart with fast clocks":  {recovered, historyOf(900, 950, ending{10, 50, false, 0}), true, false},
-		"two recoveries that never met":       {recovered, historyOf(900, 950, ending{10, 40, true, 0}), true, true},
+		"more than an operator vouched for":   {historyOf(60, 90, ending{epoch: 10, closed: 50}), historyOf(10, 51), false, false},
+		"a recovery that is yet to be seen":   {historyOf(60, 50, ending{epoch: 10, closed: 50, final: true}), historyOf(10, 70), false, false},
+		"more than a second recovery kept":    {historyOf(70, 90, ending{epoch: 10, closed: 50, final: true}, ending{epoch: 60, closed: 30, final: true}), historyOf(10, 40), true, false},
+		"a trusted restart with fast clocks":  {recovered, historyOf(900, 950, ending{epoch: 10, closed: 50}), true, false},
+		"two recoveries that never met":       {recovered, historyOf(900, 950, ending{epoch: 10, closed: 40, final: true}), true, true},
 		"a snapshot from too long ago":        {historyOf(200, 210, many...), historyOf(10, 11), true, false},
 		"empty disks, and a lineage too long": {historyOf(200, 210, many...), Position{}.ClosedLineage(nil), false, false},
 	} {
@@ -57,7 +57,7 @@ func TestAnOldLastWriteIsNotTakenForOneThatWasGivenUp(t *testing.T) {
 	m.lineages[us], m.lastRevealed[us] = lineage, 10
 	m.positions[us].Epoch, m.positions[us].Closed = 100*epochs+1, 100*epochs+50
 	after := func(kept hlc.Timestamp) ClosedLineage {
-		return Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.ClosedLineage(lineage.then(ending{100*epochs + 1, kept, true, 0}))
+		return Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.ClosedLineage(lineage.then(ending{epoch: 100*epochs + 1, closed: kept, final: true}))
 	}
 	if m.GivenUpBy(us, after(100*epochs+50)) {
 		t.Error("a recovery that kept all of the stream makes the disks outdated")
@@ -77,7 +77,7 @@ func TestAnOldTokenDoesNotReplaceALaterHistory(t *testing.T) {
 	m := New(us, nil, 0)
 	m.lineages[us] = lineage
 	m.positions[us].Epoch, m.positions[us].Closed = 100*epochs+1, 100*epochs+50
-	later := Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.ClosedLineage(lineage.then(ending{100*epochs + 1, 100*epochs + 50, true, 0}))
+	later := Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.ClosedLineage(lineage.then(ending{epoch: 100*epochs + 1, closed: 100*epochs + 50, final: true}))
 	if news, isNews := m.NewsFor(later, us, 10); isNews {
 		t.Errorf("the history that came to epoch %d is replaced by one that came to %d", later.Epoch(), news.Epoch())
 	}

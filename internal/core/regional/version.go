@@ -20,7 +20,7 @@ func (m *Machine) UseVersion(number version.Number) {
 	if m.version == version.First {
 		m.streams.unmarkedThrough = m.streams.LastWrite(m.region)
 	}
-	if number > version.Fourth {
+	if m.version <= version.Fourth && number > version.Fourth {
 		m.repair.endRedo()
 	}
 	m.version = number
@@ -28,8 +28,11 @@ func (m *Machine) UseVersion(number version.Number) {
 
 // hasCommand reports whether the log's version has a kind of command. A later release must give the same answer.
 func (m *Machine) hasCommand(kind byte) bool {
+	if kind > bundleCommand {
+		return kind < endOfCommands && m.version >= version.Sixth
+	}
 	if kind > redoCommand {
-		return kind < endOfCommands && m.version >= version.Fifth
+		return m.version >= version.Fifth
 	}
 	if kind > feedCommand {
 		return m.version >= version.Fourth

@@ -26,11 +26,12 @@ type duties struct {
 	collector collector
 	lapser    lapser
 	// These follow a recovery.
-	aftermath   aftermath
-	orphans     orphanSearch
-	writeOffs   writeOffs
-	standing    standing
-	redoDropper redoDropper
+	aftermath aftermath
+	orphans   orphanSearch
+	writeOffs writeOffs
+	standing  standing
+	holes     holeWatch
+	redoer    redoer
 
 	feed feedKeeper
 }
@@ -70,7 +71,8 @@ func (d *duties) connect(r *Replica) {
 	d.orphans = orphanSearch{shardLogs: logs}
 	d.writeOffs = writeOffs{shardLogs: logs, server: r}
 	d.standing = standing{shardLogs: logs, server: r}
-	d.redoDropper = redoDropper{shardLogs: logs}
+	d.holes = holeWatch{shardLogs: logs, server: r, cover: r.cover, onNews: func() { r.fetches++ }}
+	d.redoer = redoer{shardLogs: logs, mayWrite: r.mayMark}
 
 	d.feed = feedKeeper{shardLogs: logs, server: r}
 }

@@ -27,6 +27,9 @@ const (
 	// These are an inquiry's.
 	questionMessage
 	questionAnswerMessage
+	// These go between the shards of one region, from version.Sixth (holes.go).
+	silencesQuestionMessage
+	silencesAnswerMessage
 )
 
 const (
@@ -176,6 +179,8 @@ func (r *Replica) receiveProbing(from topology.NodeID, body []byte) error {
 		r.answerQuestion(from, asked)
 	case kind == questionAnswerMessage:
 		r.prober.inquiry.takeAnswer(from, number, shown)
+	case kind == silencesQuestionMessage || kind == silencesAnswerMessage:
+		return r.holes.receive(from, kind, number, shown, reader)
 	default:
 		return wire.ErrMalformed
 	}

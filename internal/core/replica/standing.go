@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
@@ -16,6 +17,37 @@ type standing struct {
 	// secured is a time within which no unclean recovery that this copy has missed can stamp a write.
 	secured    hlc.Timestamp
 	securingAt time.Duration // when a command last went to raise it
+	// eraAskedAt is when the logs were last read for the sake of an era.
+	eraAskedAt time.Duration
+}
+
+// outlasts reports whether this copy is known not to have been given up as an era began, and otherwise sets out to show that.
+// The lease runs on this machine's clocks, which a hypervisor can stop. A read that begins after the token has come needs none.
+func (s *standing) outlasts(era command.Era) bool {
+	const askEvery = 100 * time.Millisecond
+	if era == 0 || era <= s.regional.Era() {
+		return true
+	}
+	if now := s.Clock.Elapsed(); s.eraAskedAt == 0 || now >= s.eraAskedAt+askEvery {
+		s.eraAskedAt = now
+		s.regionalLog.ReadNow(now+consensus.StandingLasts, func(ok bool) {
+			if ok {
+				s.regional.Outlast(era)
+			}
+		})
+		s.strongLog.Read(now+consensus.StandingLasts, func(ok bool) {
+			if ok && s.missedNoUncleanRecovery() {
+				s.regional.Outlast(era)
+			}
+		})
+	}
+	return false
+}
+
+// missedNoUncleanRecovery goes by the register as it is here.
+func (s *standing) missedNoUncleanRecovery() bool {
+	latest := s.agreed.Register(s.region).Latest()
+	return latest == 0 || slices.Contains(s.regionalLog.UncleanTerms(), latest)
 }
 
 // answersFor reports whether no write in a past can have been stamped behind this copy's back. A member without standing may have been struck.
@@ -32,9 +64,9 @@ func (s *standing) answersFor(past hlc.Vector) bool {
 func (s *standing) keep() {
 	const retryAfter = time.Second
 	s.regionalLog.KeepStanding()
-	now, latest := s.Clock.Elapsed(), s.agreed.Register(s.region).Latest()
+	now := s.Clock.Elapsed()
 	lapsing := s.regionalLog.StandingUntil() < now+consensus.StandingLasts/2
-	if !lapsing || !s.strongLog.CaughtUp() || !s.Serving() || latest != 0 && !slices.Contains(s.regionalLog.UncleanTerms(), latest) {
+	if !lapsing || !s.strongLog.CaughtUp() || !s.Serving() || !s.missedNoUncleanRecovery() {
 		return
 	}
 	s.strongLog.KeepStanding()

@@ -34,6 +34,9 @@ func (r *Replica) TryRead(now time.Duration, wall time.Time, request *command.Re
 	if request.Level == command.Eventual {
 		needed = hlc.Vector{}
 	}
+	if (request.Level == command.Eventual || request.Fresh != 0) && r.regional.MayTouchHole(request.Past.Vector) {
+		return response, false
+	}
 	if request.Fresh != 0 {
 		proven, ok := r.tryProof(now, wall, request)
 		if !ok {
@@ -46,7 +49,7 @@ func (r *Replica) TryRead(now time.Duration, wall time.Time, request *command.Re
 		ticket = cmp.Or(request.Ticket, math.MaxUint64)
 	}
 	seen, ok := r.regional.TryRead(now, request.Key, needed, ticket, record)
-	if !ok || evaluate.ReadCost(record, &request.Command) >= quickCost {
+	if !ok || request.Past.Era > seen.Era && request.NeedsPast() || evaluate.ReadCost(record, &request.Command) >= quickCost {
 		return response, false
 	}
 	// The lane keeps changing what is overdue, so to ask is a trip to its processor.
@@ -115,7 +118,11 @@ func (r *Replica) replyTo(c *command.Command, record *table.Record) []byte {
 
 // answer returns the response to a request that was evaluated here, on a state with this vector.
 func (r *Replica) answer(request *command.Request, reply []byte, seen hlc.Vector) command.Response {
-	return call.Answer(request, reply, command.Past{Vector: seen}, r.region)
+	response := call.Answer(request, reply, command.Past{Vector: seen, Era: r.regional.Era()}, r.region)
+	if !request.NeedsPast() {
+		r.holes.keepHoles(request.Past.Vector, &response.Past.Vector)
+	}
+	return response
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
@@ -125,7 +132,7 @@ func (r *Replica) mayRead(request *command.Request) bool {
 // hasEnoughFor holds an eventual read to no token, but its cursor must not pass a gap either.
 func (r *Replica) hasEnoughFor(read *command.Request) bool {
 	if read.Level == command.Eventual {
-		return !r.followsAcrossGap(read) || !r.gapMayHide(read)
+		return (!r.followsAcrossGap(read) || !r.gapMayHide(read)) && r.holes.obstacle(read) == nil
 	}
 	return r.covers(read)
 }
@@ -133,7 +140,8 @@ func (r *Replica) hasEnoughFor(read *command.Request) bool {
 // covers reports whether the key's state here includes every write to it in the request's token.
 func (r *Replica) covers(request *command.Request) bool {
 	past := request.Past.Vector
-	return r.hasLocalWrites(past) && r.regional.Shows(request.Key, past) && !r.gapMayHide(request)
+	shown := r.hasLocalWrites(past) && r.regional.Shows(request.Key, past) && !r.gapMayHide(request)
+	return shown && r.standing.outlasts(request.Past.Era) && r.holes.obstacle(request) == nil
 }
 
 // showsAll reports whether every write in a past that the region still has is visible, whatever its key.
@@ -287,7 +295,7 @@ func (r *Replica) lacks(request *command.Request) *command.Error {
 	case r.gapMayHide(request):
 		return errResweeping
 	}
-	return r.unregained(request)
+	return cmp.Or(r.holes.obstacle(request), r.unregained(request))
 }
 
 // cover gets an entry into the log that covers every token seen here so far.

@@ -135,6 +135,10 @@ func (e *Exchange) mayBeginEpoch(sender *remote, batch regional.Batch) bool {
 	if e.awaitsStrongFence(batch.Origin) || e.fencesMissedPurge(batch.Origin, regional.Position{Epoch: batch.Epoch}.Named(batch.Lineage)) {
 		return false
 	}
+	// Half of a redo would hold up this region's clients, for as long as its origin was out of reach.
+	if batch.Lineage.Redoing() && !e.Machine.Reconciling() {
+		return false
+	}
 	if e.Machine.Reconciling() || !e.Machine.Position(batch.Origin).InFencedEpoch() {
 		return true
 	}

@@ -439,6 +439,7 @@ func TestTheFencesOnAnUnprovenDiskCoverNoToken(t *testing.T) {
 		s.restartOn(ap, older)
 		s.atOnceWhen("ap reconciles", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).Reconciling) })
 		s.atOnceWhen("ap resumes", func() bool { return s.leaderIs(ap, 0, hasResumed) })
+		s.strikeEarlierDisks(s.in(ap)...) // or the token is refused, since it might name a weaker write
 		s.Sleep(time.Second)
 
 		heal = s.isolate(s.in(ap)...)

@@ -45,31 +45,46 @@ func TestHostsThatReturnAfterTheirClonesHaveServedAnswerNoLaterToken(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			known.Limit(t, "K18", "the old hosts answer the token with the old value")
-			stageWith(t, 1, fullSize, func(s scene) {
-				shopper := s.visit(us)
-				shopper.gets(causal, "SET k old", "OK")
-				s.Sleep(4 * time.Second)
-				disks := disksOfClones(s)
-				var putBack []func()
-				for _, machine := range s.in(us) {
-					machine.Kill()
-					putBack = append(putBack, machine.ShelveForClone())
-				}
-				s.restartOn(us, disks)
-				s.Sleep(15 * time.Second)
-				shopper.gets(causal, "SET k new", "OK")
-				heal := s.isolate(s.in(us)...)
-				for index, machine := range s.in(us) {
-					machine.Kill()
-					putBack[index]()
-				}
-				startAll(s.in(us))
-				s.Sleep(10 * time.Second)
-				s.expect(shopper.ask(causal, "GET k") != "old", "the old hosts answer the token with the old value")
-				s.restartOn(us, emptyDisks)
-				heal()
-			})
+			stageReturnAfterClones(t, disksOfClones, func(s scene, shopper *visitor) { shopper.isMissingAWrite(causal, "GET k") })
 		})
 	}
+}
+
+// A request with no token says nothing of the clones.
+func TestHostsThatReturnAfterTheirClonesHaveServedShowNoOldValue(t *testing.T) {
+	t.Parallel()
+	known.Limit(t, "K18", "the old hosts give the old value")
+	stageReturnAfterClones(t, func(s scene) diskSupply { return backUp(s.in(us)) }, func(s scene, _ *visitor) {
+		s.expect(s.visit(us).ask(causal, "GET k") != "old", "the old hosts give the old value")
+	})
+}
+
+// stageReturnAfterClones gives check the old hosts in a cut, and a visitor who has written to the clones.
+func stageReturnAfterClones(t *testing.T, disksOfClones func(scene) diskSupply, check func(scene, *visitor)) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		shopper := s.visit(us)
+		shopper.gets(causal, "SET k old", "OK")
+		s.Sleep(4 * time.Second)
+		disks := disksOfClones(s)
+		var putBack []func()
+		for _, machine := range s.in(us) {
+			machine.Kill()
+			putBack = append(putBack, machine.ShelveForClone())
+		}
+		s.restartOn(us, disks)
+		s.Sleep(15 * time.Second)
+		shopper.gets(causal, "SET k new", "OK")
+		heal := s.isolate(s.in(us)...)
+		for index, machine := range s.in(us) {
+			machine.Kill()
+			putBack[index]()
+		}
+		startAll(s.in(us))
+		s.Sleep(10 * time.Second)
+		s.keepsLostDisks = true
+		check(s, shopper)
+		s.keepsLostDisks = false
+		s.restartOn(us, emptyDisks)
+		heal()
+	})
 }

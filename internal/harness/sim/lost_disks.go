@@ -27,6 +27,7 @@ func (r *run) watchLostDisks() {
 func (o diskOperator) watch() {
 	r := o.run
 	r.After(100*time.Millisecond, o.watch)
+	o.answerForMissingWrites()
 	if !slices.ContainsFunc(r.Machines, o.hasLostDisk) {
 		return
 	}
@@ -44,6 +45,35 @@ func (o diskOperator) watch() {
 	} else if lost := slices.IndexFunc(awaited, o.isSnapshotBesideLaggard); lost >= 0 {
 		r.strikeEarlierDisks(awaited[lost]) // the laggard's disk is right, so the shard must go on without a word for it
 	}
+}
+
+// answerForMissingWrites gives up the writes that tokens have shown to be missing. It fails the run if no fault explains that.
+func (o diskOperator) answerForMissingWrites() {
+	r := o.run
+	for _, region := range r.regionsMissingWrites() {
+		machines := slices.DeleteFunc(slices.Clone(r.Machines), func(machine *world.Machine) bool { return r.Map.Regions[machine.Region] != region })
+		if !r.givesUpAnyDisk && !slices.ContainsFunc(machines, func(machine *world.Machine) bool { return o.lossesOf(machine) > 0 }) {
+			r.Failf("a token was refused though no disk was lost", "in %s", region)
+		}
+		if !r.keepsLostDisks {
+			r.strikeEarlierDisks(machines...)
+		}
+	}
+}
+
+// regionsMissingWrites returns those of which status says that a token names a write which they lack.
+func (r *run) regionsMissingWrites() (regions []string) {
+	for _, machine := range r.Machines {
+		machine.Visit(func(n *node.Node) {
+			for shard := range topology.ShardID(len(n.Cluster.Shards)) {
+				if held := n.Replica(shard); held != nil {
+					regions = append(regions, held.MissingWrites()...)
+				}
+			}
+		})
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions)
 }
 
 // isSnapshotBesideLaggard reports whether a machine has lost its disk, and a regional log waits for it and for one other machine,

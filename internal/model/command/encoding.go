@@ -219,11 +219,23 @@ func (p *Response) Decode(r *wire.Reader) {
 	p.Reply = r.Blob()
 }
 
+// eraFollows is a spare bit beside those of Past.Complete.
+const eraFollows = 1 << 6
+
 func (p Past) encode(w *wire.Writer) {
-	w.Vector(p.Vector)
-	w.Byte(p.Complete)
+	if w.Vector(p.Vector); p.Era == 0 {
+		w.Byte(p.Complete)
+		return
+	}
+	w.Byte(p.Complete | eraFollows)
+	w.Uint(uint64(p.Era))
 }
 
 func decodePast(r *wire.Reader) Past {
-	return Past{r.Vector(), r.Byte()}
+	p := Past{Vector: r.Vector(), Complete: r.Byte()}
+	if p.Complete&eraFollows != 0 {
+		p.Complete &^= eraFollows
+		p.Era = Era(min(r.Uint(), uint64(MaxEra)))
+	}
+	return p
 }

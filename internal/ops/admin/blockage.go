@@ -26,6 +26,8 @@ type Blockage struct {
 	Released []int `json:"released,omitempty"`
 	// Checking lists the machines in the region that have lost disks and have yet to note that, if the groups wait for such disks.
 	Checking []string `json:"checking,omitempty"`
+	// OnlyTokens means that the groups serve, and refuse only the tokens that name what the lost disks held.
+	OnlyTokens bool `json:"only_tokens,omitempty"`
 	// These are as in status.Group.
 	TooFew    bool     `json:"too_few,omitempty"`
 	AllStruck bool     `json:"all_struck,omitempty"`
@@ -58,6 +60,9 @@ func (b Blockage) problem() Problem {
 		}
 	}
 	absent := strings.Join(b.WaitingFor, ", ")
+	if b.OnlyTokens {
+		return b.missingWritesProblem()
+	}
 	if b.LostDisks {
 		return b.lostDisksProblem()
 	}
@@ -189,6 +194,10 @@ func (b Blockage) lostDisksProblem() Problem {
 	}
 	remedies = append(remedies, fmt.Sprintf("If they are gone, run `tidemark strike %s`. That gives up the writes that only they hold, for good. "+
 		"If clones have taken the place of these machines, first power the earlier hosts off.", strings.Join(b.WaitingFor, " ")))
+	if b.Region != "" {
+		remedies = append(remedies, "Run that too if you have just put the right disks back, after "+b.Region+" had gone on from snapshots by itself. "+
+			"The earlier disks are then the snapshots, and from version 6 the writes that only the present ones hold come back.")
+	}
 	return Problem{what, strings.Join(remedies, "\n")}
 }
 

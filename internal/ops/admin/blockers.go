@@ -51,6 +51,8 @@ func (b Blockage) brief() string {
 	switch {
 	case len(b.Unrelated) > 0:
 		return place + ": disks of different histories"
+	case b.OnlyTokens:
+		return place + ": lacks writes that tokens name"
 	case len(b.WaitingFor) > 0:
 		return place + ": waits for " + strings.Join(b.WaitingFor, ", ")
 	}

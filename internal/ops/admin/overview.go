@@ -188,6 +188,7 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 	}
 	o.findShardReleases()
 	o.findDiskChecks()
+	o.findMissingWrites()
 	for _, blockage := range o.Blocked {
 		o.Problems = append(o.Problems, blockage.problem())
 	}

@@ -108,8 +108,8 @@ it can serve old data, and writes that are acknowledged from now on can be lost.
 		fmt.Fprintf(&text, `%[1]s is running on a disk that is empty or has gone back in time. This strike is
 of the disks that it had before. Writes that only such disks hold are given up,
 and are not served again even if the disks return. If those are its real disks,
-put them back instead. If %[1]s is a clone, the host that it replaced must be
-powered off.
+put them back instead. No write on its present disk is given up by this strike.
+If %[1]s is a clone, the host that it replaced must be powered off.
 `, s.dead)
 		text.WriteString(localDiskWarning)
 		return text.String()

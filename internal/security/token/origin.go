@@ -46,7 +46,7 @@ func (s *Signer) vet(keys *keySet, past command.Past, origin Origin) (_ command.
 	case past.Vector.Latest() > s.reached().Add(unheardOf):
 		return past, origin, true
 	}
-	return command.Past{Vector: past.Vector}, Origin{}, false
+	return command.Past{Vector: past.Vector, Era: past.Era}, Origin{}, false
 }
 
 // Merge merges two pasts that clients have sent. Each is vetted by itself, or an

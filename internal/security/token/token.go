@@ -31,6 +31,11 @@ const (
 	// macBytes makes the size a multiple of three. Base64 then has no spare
 	// bits, so a past has exactly one spelling.
 	macBytes = 13
+
+	// eraMark is a spare bit beside those of command.Past.Complete. It means that each time has a byte of the
+	// past's Era above it, which no time reaches.
+	eraMark  = 1 << 6
+	eraShift = 56
 )
 
 var (
@@ -46,9 +51,12 @@ func (s *Signer) Append(dst []byte, past command.Past) []byte { return s.Reissue
 func (o Origin) append(dst []byte, past command.Past, mark uint8) []byte {
 	w := o.keys.takeWorkspace()
 	defer w.release()
+	if past.Era != 0 {
+		mark |= eraMark | completeIn(past) // for clients, which take any time that is not zero for a write
+	}
 	body := append(w.raw[:0], version, past.Complete|mark)
-	for _, timestamp := range past.Vector {
-		body = binary.BigEndian.AppendUint64(body, uint64(timestamp))
+	for region, timestamp := range past.Vector {
+		body = binary.BigEndian.AppendUint64(body, uint64(timestamp)|uint64(uint8(past.Era>>(8*region)))<<eraShift)
 	}
 	return base64.RawURLEncoding.AppendEncode(dst, append(body, w.sign(o.index, body)...))
 }
@@ -107,11 +115,25 @@ func (w *workspace) parse(text []byte) (past command.Past, origin Origin, err *c
 }
 
 func pastIn(body []byte) (past command.Past) {
-	past.Complete = body[1] &^ asideMark
+	past.Complete = body[1] &^ (asideMark | eraMark)
 	for region := range past.Vector {
 		past.Vector[region] = hlc.Timestamp(binary.BigEndian.Uint64(body[2+8*region:]))
+		if body[1]&eraMark != 0 {
+			past.Era |= command.Era(past.Vector[region]>>eraShift) << (8 * region)
+			past.Vector[region] &= 1<<eraShift - 1
+		}
 	}
 	return past
+}
+
+// completeIn has a bit for each region that holds all of a past.
+func completeIn(past command.Past) (regions uint8) {
+	for region := range hlc.Region(hlc.Regions) {
+		if past.CompleteIn(region) {
+			regions |= 1 << region
+		}
+	}
+	return regions
 }
 
 // Everywhere is the AtHomeIn of a request that waits for no token.
@@ -129,12 +151,7 @@ func AtHomeIn(text string) uint8 {
 		if _, err := base64.RawURLEncoding.Decode(raw[:], []byte(single)); err != nil || raw[0] != version {
 			continue
 		}
-		past := pastIn(raw[:])
-		for region := range hlc.Region(hlc.Regions) {
-			if !past.CompleteIn(region) {
-				regions &^= 1 << region
-			}
-		}
+		regions &= completeIn(pastIn(raw[:]))
 	}
 	return regions
 }

@@ -113,6 +113,7 @@ type host struct {
 	self        topology.NodeID
 	removal     removal
 	unlisted    chan config.Node // a caller that the map lacks
+	configured  unlistedMachines
 	tokens      *token.Signer
 
 	guard     access.Guard
@@ -308,11 +309,12 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	h.tokens.SignWith(cluster.Map.TokenKeys, tokenAlgorithm(cluster.Map))
 	logLost := h.has(logLostFile)
 	h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.reader)
+	h.configured.host = h
 	err = h.startLanes(node.Config{
 		Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve,
 		StoredBytes: storedBytes, LocalDisk: h.localDisk(),
-		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, OnServed: h.noteServed,
+		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, Unlisted: &h.configured, OnServed: h.noteServed,
 		Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
 		CheckWrite: func(request *command.Request) *command.Error {
 			return h.guard.Policy().CheckLevel(request, request.Key)

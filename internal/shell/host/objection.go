@@ -16,21 +16,27 @@ import (
 type copyQuestion struct {
 	Cluster string         `json:"cluster"`
 	Log     *peers.Address `json:"copy_of"`
+	// Unlisted means that the asker's map has never had the node, which may then not have joined any cluster.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // askRemoved implements node.Config.AskRemoved. The transport's timeouts bound it.
 func (h *host) askRemoved(machine topology.NodeID, log peers.Address, done func(*recovery.Copy)) {
 	go func() {
-		layout := h.layout.Load()
-		asked := layout.Nodes[machine]
-		question, _ := json.Marshal(copyQuestion{h.keeper.Current().ID, &log}) // plain data cannot fail
-		var theirs *recovery.Copy
-		reply, err := transport.Ask(context.Background(), h.dialReachable(layout), asked.Name, asked.PeerAddress, question)
-		if err != nil || json.Unmarshal(reply.Answer, &theirs) != nil {
-			theirs = nil
-		}
-		done(theirs)
+		asked := h.layout.Load().Nodes[machine]
+		done(h.askForCopy(asked.Name, asked.PeerAddress, copyQuestion{Log: &log}))
 	}()
+}
+
+// askForCopy returns nil if there is no answer.
+func (h *host) askForCopy(name, address string, question copyQuestion) (theirs *recovery.Copy) {
+	question.Cluster = h.keeper.Current().ID
+	encoded, _ := json.Marshal(question) // plain data cannot fail
+	reply, err := transport.Ask(context.Background(), h.dialReachable(h.layout.Load()), name, address, encoded)
+	if err != nil || json.Unmarshal(reply.Answer, &theirs) != nil {
+		return nil
+	}
+	return theirs
 }
 
 var errNotInCluster = errors.New("it is not running in that cluster")
@@ -44,6 +50,9 @@ func (h *host) answer(asker certificate.Holder, encoded json.RawMessage) (json.R
 	var held recovery.Copy
 	if _, isNode := asker.NodeName(); !isNode && asker != certificate.Unchecked {
 		return nil, errors.New("only a node may ask that")
+	}
+	if own := h.keeper.Current(); asked.Unlisted && (own == nil || own.ID != asked.Cluster) {
+		return json.Marshal(held)
 	}
 	if !h.coreRuns() || asked.Cluster != h.keeper.Current().ID {
 		return nil, errNotInCluster

@@ -34,6 +34,17 @@ func (k *Keeper) MapOfSuccessors(ctx context.Context, dial transport.DialFunc, c
 	return later
 }
 
+// MapOfUnlisted is for a running node whose configuration names a machine that its map lacks. It returns that
+// machine's map if the node would take it as it starts, and otherwise nil.
+func (k *Keeper) MapOfUnlisted(ctx context.Context, dial transport.DialFunc, unlisted config.Node) *topology.Map {
+	own, offered := k.Current(), ask(ctx, dial, unlisted, question{})
+	if !own.believes(offered) || !k.mayFollow(offered.identity) || offered.identity.Map.Version <= own.Map.Version ||
+		!k.mayTake(ctx, dial, offered, []answer{{name: k.name, identity: own}}) {
+		return nil
+	}
+	return offered.identity.Map
+}
+
 func (i *Identity) believes(other answer) bool {
 	theirs := other.identity
 	state, _ := i.stateOf(other.name)

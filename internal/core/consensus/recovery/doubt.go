@@ -14,7 +14,12 @@ type Doubt struct {
 	Needed int
 	// Unproven lists the participants whose disks an operator could vouch for.
 	Unproven []topology.NodeID
+	// Accepted means that an operator has given up disks or machines for it. Only a regional log has it, from version.Sixth.
+	Accepted bool
 }
+
+// acceptedMark is added to Needed as it is encoded.
+const acceptedMark = 1 << 10
 
 // None reports whether the log is known to be whole.
 func (d Doubt) None() bool { return d.Needed == 0 }
@@ -36,7 +41,7 @@ func (d Doubt) Trusting(machine topology.NodeID) Doubt {
 		return Doubt{}
 	}
 	others := slices.DeleteFunc(slices.Clone(d.Unproven), func(id topology.NodeID) bool { return id == machine })
-	return Doubt{Needed: d.Needed - 1, Unproven: others}
+	return Doubt{Needed: d.Needed - 1, Unproven: others, Accepted: d.Accepted}
 }
 
 // And returns a doubt that ends only when both would have.
@@ -50,16 +55,21 @@ func (d Doubt) And(other Doubt) Doubt {
 	common := slices.DeleteFunc(slices.Clone(d.Unproven), func(id topology.NodeID) bool {
 		return !slices.Contains(other.Unproven, id)
 	})
-	return Doubt{Needed: max(d.Needed, other.Needed), Unproven: common}
+	return Doubt{Needed: max(d.Needed, other.Needed), Unproven: common, Accepted: d.Accepted || other.Accepted}
 }
 
 // Encode writes the doubt.
 func (d Doubt) Encode(w *wire.Writer) {
-	w.Uint(uint64(d.Needed))
+	needed := uint64(d.Needed)
+	if d.Accepted {
+		needed |= acceptedMark
+	}
+	w.Uint(needed)
 	topology.EncodeIDs(w, d.Unproven)
 }
 
 // DecodeDoubt reads what Encode wrote.
 func DecodeDoubt(r *wire.Reader) Doubt {
-	return Doubt{Needed: int(r.Uint()), Unproven: topology.DecodeIDs[topology.NodeID](r)}
+	needed := r.Uint()
+	return Doubt{Needed: int(needed &^ acceptedMark), Unproven: topology.DecodeIDs[topology.NodeID](r), Accepted: needed&acceptedMark != 0}
 }

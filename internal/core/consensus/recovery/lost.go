@@ -50,6 +50,12 @@ func (p Poll) lostDisks(d Decision) []*Member {
 
 func (m *Member) earlierDisksGivenUp() bool { return m.DiskGivenUp || m.PredecessorOff }
 
+// LossAccepted reports whether a recovery may lose entries on an operator's word.
+func (d Decision) LossAccepted() bool {
+	replacesGivenUp := func(m *Member) bool { return m.Disk != Proven && m.earlierDisksGivenUp() }
+	return d.MayLose() && (len(d.GivenUp) > 0 || slices.ContainsFunc(d.Participants, replacesGivenUp))
+}
+
 func (a Answer) isEmpty() bool { return a.Last == raftlog.Genesis }
 
 // wasFounded reports whether anything shows that the log has had a recovery. In a new cluster nothing does.

@@ -2,8 +2,10 @@ package world
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -62,4 +64,20 @@ func (m *Machine) ShelveForClone() (putBack func()) {
 	putBack = m.Shelve()
 	m.host = host
 	return putBack
+}
+
+// Names implements consensus.Unlisted.
+func (b *boot) Names() (names []string) {
+	for _, other := range b.machine.world.Machines {
+		if other.Configured && int(other.ID) >= len(b.node.Cluster.Nodes) {
+			names = append(names, other.Name)
+		}
+	}
+	return names
+}
+
+// Ask implements consensus.Unlisted.
+func (b *boot) Ask(name string, log peers.Address, done func(*recovery.Copy)) {
+	asked := slices.IndexFunc(b.machine.world.Machines, func(other *Machine) bool { return other.Name == name })
+	b.askRemoved(topology.NodeID(asked), log, done)
 }

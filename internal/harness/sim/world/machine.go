@@ -23,9 +23,11 @@ import (
 
 // Machine hosts one node. Its faults outlast a restart, except for a pause.
 type Machine struct {
-	ID     topology.NodeID
-	Name   string
-	Region hlc.Region
+	// Configured means that every node's configuration lists the machine, even if its map does not.
+	Configured bool
+	ID         topology.NodeID
+	Name       string
+	Region     hlc.Region
 	// Skew is how far the wall clock is ahead. Changing it makes the clock jump.
 	Skew time.Duration
 	// UptimeMissed is how much its uptime has not counted, as in a suspension that a hypervisor hides.
@@ -115,7 +117,7 @@ func (m *Machine) Start() {
 	b.log, b.state = b.mount(m.image.log), b.mount(m.image.state)
 	config := node.Config{
 		Self: m.ID, Map: cmp.Or(m.image.besideIdentity, w.founded), OnMap: b.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
-		AskRemoved: b.askRemoved, HostID: recovery.HostID(m.host), LocalDisk: m.declareDisk(),
+		AskRemoved: b.askRemoved, Unlisted: b, HostID: recovery.HostID(m.host), LocalDisk: m.declareDisk(),
 		Boot: uint64(m.host)<<32 + uint64(m.history.PowerLosses) + 1, Uptime: w.now - m.UptimeMissed,
 		LogLost: m.image.logLost, Newest: m.installed(),
 		Send:      m.send,

@@ -1,0 +1,26 @@
+package main
+
+func init() { mutants = append(mutants, holeMutants...) }
+
+const missingWriteTest = "TestATokenOfAWriteThatSnapshotsLackIsRefusedUntilItIsBackOrGivenUp"
+
+// These are about writes that a recovery went on without, and the tokens that name them.
+var holeMutants = []mutant{
+	{"hole-unasked", missingWriteTest, "", "core/regional/holes.go", "last.unasked = !r.Purging()", "last.unasked = false"},
+	{"hole-view", missingWriteTest, "", "core/regional/data_view.go", " || before.holes.Touch(past)", ""},
+	{"hole-hidden", missingWriteTest, "", "core/replica/holes.go", "reply[origin] = token[origin]", "_ = reply"},
+	{"hole-vouched", "TestAnOutageThatLostNothingGetsNoTokenRefused", "",
+		"core/replica/holes_book.go", "return true, nil", "continue"},
+	{"hole-stop", "TestHostsThatTookOverInACutAnswerNoLaterToken", "", "core/regional/repair_reconcile.go", "r.noteStop()", ""},
+	{"redo-given-up", "TestWritesThatAnOperatorGaveUpAfterTheRecoveryAreNotRedone", "",
+		"core/regional/redo.go", "known && later.owes(ours)", "known"},
+	{"redo-repeated", "TestALostWriteThatWasRepeatedCountsOnce", "", "core/regional/redo.go", "Repeated: repeated,", "Repeated: repeated && false,"},
+	{"redo-forgotten", "TestALostWriteThatWasRepeatedCountsOnce", "", "core/regional/redo.go", "len(write.receipt.id) > 0 &&", "false &&"},
+	{"redo-writes-wait", "TestARepeatDuringARedoCountsOnce", "", "core/replica/redo.go", "!l.regional.AmidRedo()", "true"},
+	{"redo-order", "TestNobodySeesAWriteComeBackAndThenMissesItsCause", "",
+		"core/regional/redo.go", "(wasLost || past[origin] > index.redos[origin].From)", "wasLost"},
+	{"unlisted-machine", "TestSnapshotsFromBeforeAMachineWasAddedWaitForIt", "",
+		"core/consensus/recover.go", "decision.MayLose() && !c.clearOfUnlisted()", "false"},
+	{"era", "TestAStruckMachineThatWasSuspendedWithItsClocksAnswersNoLaterToken", "",
+		"core/replica/standing.go", "era == 0 || era <= s.regional.Era()", "true"},
+}
