@@ -21,6 +21,8 @@ var holeMutants = []mutant{
 		"core/regional/redo.go", "(wasLost || past[origin] > index.redos[origin].From)", "wasLost"},
 	{"unlisted-machine", "TestSnapshotsFromBeforeAMachineWasAddedWaitForIt", "",
 		"core/consensus/recover.go", "decision.MayLose() && !c.clearOfUnlisted()", "false"},
+	{"leftover-kept", "TestALeftoverIsSetAsideAfterAnUncleanRecoveryOnlyIfThatMayLackSomeOfIt", "",
+		"core/consensus/recovery/leftovers.go", "known && !dropped && judged", "known && !dropped && judged && false"},
 	{"era", "TestAStruckMachineThatWasSuspendedWithItsClocksAnswersNoLaterToken", "",
 		"core/replica/standing.go", "era == 0 || era <= s.regional.Era()", "true"},
 }

@@ -159,7 +159,7 @@ type Disposal uint8
 const (
 	// Keep means that the copy may yet be needed.
 	Keep Disposal = iota
-	// SetAside means that the group has been recovered uncleanly since, or elsewhere, and may lack what the copy has.
+	// SetAside means that the group has been recovered uncleanly since, or elsewhere, and may now lack what the copy has.
 	SetAside
 	// Erase means that the group has all of the copy that was ever committed.
 	Erase
@@ -174,6 +174,16 @@ func (a Answer) DisposalOf(machine topology.NodeID, leftover Copy) Disposal {
 		return Keep // the leader may have been replaced without knowing
 	case a.History.UncleanTerm() == leftover.History.UncleanTerm() && !a.Applied.Before(leftover.Last):
 		return Erase
+	case a.keptAllOf(machine, leftover):
+		return Erase
 	}
 	return SetAside
+}
+
+// keptAllOf reports whether the unclean recoveries since a leftover's are known to have kept all that it had committed, as after a
+// power cut. A copy that is too damaged to read has no log to judge by, and an operator who has struck a machine is promised a copy.
+func (a Answer) keptAllOf(machine topology.NodeID, leftover Copy) bool {
+	dropped, known := a.History.Dropped(leftover.History, leftover.Last)
+	judged := leftover.Last != raftlog.Genesis && !slices.Contains(a.History.Struck, machine)
+	return known && !dropped && judged && !a.Applied.Before(leftover.Last)
 }
