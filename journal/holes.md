@@ -43,7 +43,8 @@ To replay the stream record by record was weighed again. It needs a second copy 
 ## What stays
 
 - **Snapshots of only some of a region's shards,** in a region of four machines or more. The other shards vouch for the token's time. The writes still come back with their disks.
-- **A token that is joined with a later one** hides its hole, and so does one from clocks that were fast by more than the outage.
+- **A token that is joined with a later one** keeps its missing time only at a node that holds every shard, or has already asked the others. Elsewhere the later one hides the hole.
+- **A token from clocks that were fast** by more than the outage lies beyond the hole.
 - **While another shard has stopped,** the token is served after half a second. That shard may have its write.
 - **Disks that return one at a time,** or beside a disk from the later history, join that history, and are only set aside.
 - **An increment with an id stays out** if the disks return after the ids' window, and the region has added to that cell since. Nothing can then show that it was not repeated. To keep the ids of that one window for longer would mend it.

@@ -60,7 +60,7 @@ func (w *holeWatch) note(shard topology.ShardID, report silenceReport, reconcile
 
 func (w *holeWatch) post() {
 	w.posted = w.regional.Closed()
-	w.note(w.shard, silenceReport{closed: w.posted, silences: w.regional.Silences()}, w.reconciles())
+	w.note(w.shard, silenceReport{closed: w.posted, silences: w.regional.Silences(), holes: w.regional.Holes()}, w.reconciles())
 }
 
 func (w *holeWatch) lookUp(origin hlc.Region, at hlc.Timestamp) (vouched bool, unheard []topology.ShardID) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ import (
 type silenceReport struct {
 	closed   hlc.Vector
 	silences [hlc.Regions]regional.Silences
+	// holes is nil unless the report is from a replica on this node.
+	holes *regional.Holes
 	// reconcilingUntil, unless zero, is when to stop believing that the shard has a leader and is reconciling.
 	reconcilingUntil time.Duration
 }
@@ -31,6 +34,7 @@ func (b *silenceBook) note(shard topology.ShardID, shards int, report silenceRep
 		known, joined := slot.Load(), report
 		if known != nil {
 			joined.reconcilingUntil = max(known.reconcilingUntil, report.reconcilingUntil)
+			joined.holes = cmp.Or(report.holes, known.holes)
 			for origin, closed := range known.closed {
 				if closed > report.closed[origin] {
 					joined.closed[origin], joined.silences[origin] = closed, known.silences[origin]
@@ -69,4 +73,23 @@ func (b *silenceBook) lookUp(origin hlc.Region, at hlc.Timestamp, besides topolo
 // allReconcile reports whether each of some shards is reconciling.
 func (b *silenceBook) allReconcile(shards []topology.ShardID, now time.Duration) bool {
 	return !slices.ContainsFunc(shards, func(shard topology.ShardID) bool { return b.of(shard).reconcilingUntil <= now })
+}
+
+// KnowsMissing reports whether the node can tell, without asking, that a time is that of a write which its region has lost.
+// Any goroutine may call it at any time.
+func (t *Totals) KnowsMissing(origin hlc.Region, at hlc.Timestamp) (inHole bool) {
+	shards := t.silences.byShard.Load()
+	if shards == nil {
+		return false
+	}
+	for shard := range topology.ShardID(len(*shards)) {
+		known := t.silences.of(shard)
+		if around, silent := known.silences[origin].Around(at); !silent || around.Until == hlc.Max {
+			return false
+		}
+		if known.holes != nil && !inHole {
+			_, inHole = known.holes[origin].Around(at)
+		}
+	}
+	return inHole
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -35,6 +36,14 @@ func (s scene) isRefusedEverywhere(holder *visitor) {
 	}
 }
 
+// knowsMissing reports whether some node would keep the time that a visitor's token has for us, in a merge with a later one.
+func (s scene) knowsMissing(holder *visitor) (knows bool) {
+	for _, machine := range s.Machines {
+		machine.Visit(func(n *node.Node) { knows = knows || n.KnowsMissing(us, holder.past.Vector[us]) })
+	}
+	return knows
+}
+
 func TestATokenOfAWriteThatSnapshotsLackIsRefusedUntilItIsBackOrGivenUp(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{3, 6} {
@@ -52,6 +61,7 @@ func TestATokenOfAWriteThatSnapshotsLackIsRefusedUntilItIsBackOrGivenUp(t *testi
 					earlier.handTo(eu).gets(causal, "GET cart", "old")
 					s.expect(len(s.regionsMissingWrites()) == 0, "status has found a loss with no evidence")
 					s.isRefusedEverywhere(shopper)
+					s.expect(s.knowsMissing(shopper) && !s.knowsMissing(earlier), "a later token would hide the hole, or be lost to an innocent one")
 					s.expect(slices.Equal(s.regionsMissingWrites(), s.Map.Regions[:1]), "status names %v", s.regionsMissingWrites())
 
 					s.restartOn(us, (*world.Machine).Backup)
@@ -64,6 +74,7 @@ func TestATokenOfAWriteThatSnapshotsLackIsRefusedUntilItIsBackOrGivenUp(t *testi
 					for region := range hlc.Region(hlc.Regions) {
 						shopper.handTo(region).gets(causal, "GET cart", value)
 					}
+					s.expect(!s.knowsMissing(shopper), "a merge would still keep the token's time")
 					s.expect(len(s.regionsMissingWrites()) == 0, "status still names %v", s.regionsMissingWrites())
 				})
 			})

@@ -51,6 +51,7 @@ type Signer struct {
 	cluster string
 	keys    atomic.Pointer[keySet]
 	reached func() hlc.Timestamp
+	missing func(hlc.Region, hlc.Timestamp) bool
 }
 
 // keySet is one version of a cluster's keys. It never changes.

@@ -55,8 +55,18 @@ func (s *Signer) Merge(past command.Past, origin Origin, other command.Past, oth
 	keys := s.keys.Load()
 	past, origin, _ = s.vet(keys, past, origin)
 	other, otherOrigin, _ = s.vet(keys, other, otherOrigin)
-	return past.Merge(other), origin.older(otherOrigin)
+	merged := past.Merge(other)
+	for region, earlier := range past.Vector.Meet(other.Vector) {
+		if s.missing != nil && earlier != 0 && earlier != merged.Vector[region] && s.missing(hlc.Region(region), earlier) {
+			merged.Vector[region] = earlier
+		}
+	}
+	return merged, origin.older(otherOrigin)
 }
+
+// KeepMissing says how to learn that a time is that of a write which its region has lost. Merge keeps such a time,
+// so that the merged token is refused as that one would be. It must be called before any other use, if at all.
+func (s *Signer) KeepMissing(missing func(hlc.Region, hlc.Timestamp) bool) { s.missing = missing }
 
 // Reissue is Append for a past that includes what a client sent. While the node
 // cannot vouch for it, the token is of its origin's key, and is retired with that.

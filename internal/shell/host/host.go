@@ -243,6 +243,7 @@ func (h *host) live(ctx context.Context) error {
 		return err
 	}
 	h.tokens.Trust(h.core.Reached)
+	h.tokens.KeepMissing(h.core.KnowsMissing)
 	h.backups = service.New(cluster.ID, h.layout.Load, h.self, h.core, h.inLane)
 	front := server.New(server.Config{
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
