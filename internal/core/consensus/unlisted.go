@@ -19,6 +19,8 @@ type Unlisted interface {
 	Names() []string
 	// Ask is like Host.AskRemoved. One that an operator has struck, and that is silent, has nothing.
 	Ask(name string, log peers.Address, done func(*recovery.Copy))
+	// Strike takes that order, or reports false if none has the name. Any goroutine may call it.
+	Strike(name string) bool
 }
 
 // unlistedSurvey is what the proposer of such a recovery has heard from them.

@@ -135,7 +135,7 @@ func (h *host) strike(name string, poweredOff bool) (string, error) {
 		strike = (*node.Node).StrikePoweredOff
 	}
 	switch {
-	case h.configured.strike(name):
+	case dead == topology.Nobody && h.core.Unlisted.Strike(name):
 	case dead == topology.Nobody:
 		return "", fmt.Errorf("there is no node called %.64q", name)
 	case dead == h.self:

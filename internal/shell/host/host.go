@@ -113,7 +113,6 @@ type host struct {
 	self        topology.NodeID
 	removal     removal
 	unlisted    chan config.Node // a caller that the map lacks
-	configured  unlistedMachines
 	tokens      *token.Signer
 
 	guard     access.Guard
@@ -243,7 +242,6 @@ func (h *host) live(ctx context.Context) error {
 		return err
 	}
 	h.tokens.Trust(h.core.Reached)
-	h.tokens.KeepMissing(h.core.KnowsMissing)
 	h.backups = service.New(cluster.ID, h.layout.Load, h.self, h.core, h.inLane)
 	front := server.New(server.Config{
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
@@ -310,12 +308,11 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	h.tokens.SignWith(cluster.Map.TokenKeys, tokenAlgorithm(cluster.Map))
 	logLost := h.has(logLostFile)
 	h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.reader)
-	h.configured.host = h
 	err = h.startLanes(node.Config{
 		Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve,
 		StoredBytes: storedBytes, LocalDisk: h.localDisk(),
-		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, Unlisted: &h.configured, OnServed: h.noteServed,
+		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, OnServed: h.noteServed,
 		Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
 		CheckWrite: func(request *command.Request) *command.Error {
 			return h.guard.Policy().CheckLevel(request, request.Key)

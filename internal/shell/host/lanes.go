@@ -98,6 +98,7 @@ func (h *host) startLanes(config node.Config) (err error) {
 	config.Post = func(index int, event func()) { h.lanes[index].loop.post(event) }
 	config.Wake = func(index int) { h.lanes[index].loop.askForTurn() }
 	config.OnMalformed = h.noteMalformed
+	config.Unlisted = &unlistedMachines{host: h}
 	// Peers are still told the kernel's boot, since they take two boots of one host for clones.
 	rebootedAt := h.Surroundings.RebootedAt()
 	config.Boot, config.Uptime = h.computer.Boot+uint64(rebootedAt), Uptime()-rebootedAt
@@ -110,6 +111,7 @@ func (h *host) startLanes(config node.Config) (err error) {
 		l.core = h.core.Lanes()[index]
 		l.loop.start(l.core)
 	}
+	h.tokens.KeepMissing(h.core.KnowsMissing)
 	close(h.coreStarted)
 	return nil
 }

@@ -54,8 +54,7 @@ func (u *unlistedMachines) takeMapOf(machine config.Node) {
 	}
 }
 
-// strike reports false if no such machine has the name.
-func (u *unlistedMachines) strike(name string) bool {
+func (u *unlistedMachines) Strike(name string) bool {
 	known := slices.Contains(u.Names(), name)
 	if known {
 		u.struck.Store(name, true)

@@ -81,3 +81,6 @@ func (b *boot) Ask(name string, log peers.Address, done func(*recovery.Copy)) {
 	asked := slices.IndexFunc(b.machine.world.Machines, func(other *Machine) bool { return other.Name == name })
 	b.askRemoved(topology.NodeID(asked), log, done)
 }
+
+// Strike implements consensus.Unlisted. A script gives a machine up by ending its being Configured.
+func (b *boot) Strike(string) bool { return false }
