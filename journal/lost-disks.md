@@ -98,6 +98,8 @@ The row and the word are of version 5. The map's own shard needs nothing more.
 
 ## The redo goes
 
+The ground given here was wrong, and [version 6 has a redo again](holes.md).
+
 The last release could redo some of the writes that a recovery had given up, if the region's own disks came back. Every way to that now passes
 an operator: the returning disks have missed a founding, and their rewind counts as going back. In the usual case the operator has already been asked
 once before, and was told that the writes would be lost. A mechanism that brings some of them back, key by key and without their causes, was not worth keeping.

@@ -1,5 +1,7 @@
 # K18: Clones replace a region's hosts unasked
 
+**Mended for tokens** by [R2](R2-token-of-a-lost-write.md). The argument below holds only for a request that has none.
+
 **Narrowed by** [the rule that only an operator gives up a disk](../lost-disks.md), which is the first option below. Clones on empty disks now wait for an operator.
 It was first recorded as ended, but [a reading of the changed tests](T6-changed-tests.md) played the old scene again. Clones on copies of the disks still pass for a power cut,
 and the wrong answer also follows once the operator has given the order. That is now [an assumption](../../docs/assumptions.md#no-two-computers-have-the-same-host-identity).

@@ -487,3 +487,9 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [S24: A node closed a connection because it was itself slow to read a transaction](S24-queued-transaction-closed.md)
 - [O1: An import in a cut overwrote acknowledged writes](O1-import-in-a-cut.md)
 - [O2: An import from a replica did not check its primary](O2-replicas-primary-unchecked.md)
+- [R1: Acknowledged writes stayed lost when their disks returned](R1-own-disks-return.md)
+- [R2: A token that named a lost write was answered with the older value](R2-token-of-a-lost-write.md)
+- [R3: A struck machine that woke from a suspension answered a later token](R3-suspended-struck-machine.md)
+- [N2: A strong write was lost though a new machine had it](N2-snapshots-forget-a-machine.md)
+- [N11: Hosts that took over in a cut were forgotten, and later served old data](N11-hosts-replaced-in-a-cut.md)
+- [R4: A power cut during a move set data aside](R4-move-set-data-aside.md)
