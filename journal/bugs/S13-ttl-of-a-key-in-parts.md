@@ -1,4 +1,4 @@
-# S13: `TTL` in a script stopped all nine nodes
+# S13: `TTL` in a script stopped all nine nodes (a limit on such scripts is open)
 
 **Found by** an independent test of transactions and scripts.
 
@@ -10,4 +10,4 @@
 
 **Tests.** `TestWorkThatDoesNotFitIsRefused`, `TestNoCommandDoesMuchMoreThanItIsChargedFor`.
 
-**Cost.** Scripts wait for version 6. A script can ask only about six times for the `TTL` of such a key of 60,000 fields, although its user cannot easily tell that the key is in parts. To remember the ends across writes was not tried.
+**Cost.** Scripts wait for version 6. A script can ask only about six times for the `TTL` of such a key of 60,000 fields, although its user cannot easily tell that the key is in parts. To remember the ends across writes was not tried. `TestAScriptMayAskOftenForTheTTLOfAnyKey` shows what is open.

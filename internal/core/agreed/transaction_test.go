@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/version"
@@ -85,6 +86,17 @@ func TestWorkThatDoesNotFitIsRefused(t *testing.T) {
 	}
 	if written := l.say("HEXISTS k new"); written != ":0\r\n" {
 		t.Error("a transaction that was refused has written")
+	}
+}
+
+// Its user cannot tell that the key is in parts.
+func TestAScriptMayAskOftenForTheTTLOfAnyKey(t *testing.T) {
+	known.Bug(t, "S13", "the script was stopped")
+	l := newTimedLog(t)
+	l.part(keytype.Hash)
+	l.fill(keytype.Hash, "m", 10_000)
+	if reply := l.send(scriptOf(slices.Repeat([]string{"HINCRBY k n 1", "TTL k"}, 100))...); strings.Contains(reply, "-ERR") {
+		t.Errorf("the script was stopped with the count at %q", l.say("HGET k n"))
 	}
 }
 
