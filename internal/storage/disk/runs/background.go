@@ -249,7 +249,7 @@ func (s *Store) purgeRuns(ctx context.Context) error {
 	signal(s.changed)
 	err := s.await(ctx, func() bool {
 		current := s.current.Load()
-		unpurged := func(t *table) bool { return t.runs[0].purges < purges || t.runs[0].inputs > 0 }
+		unpurged := func(t *table) bool { return t.purges() < purges }
 		return !s.converting.Load() && !slices.ContainsFunc(current.tables, unpurged)
 	})
 	if err != nil {

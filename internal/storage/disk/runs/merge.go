@@ -18,7 +18,12 @@ type step struct {
 	// bottom means that nothing lies below output, so that deletions have nothing left to hide.
 	bottom     bool
 	pieceBytes int64
+	// suspects, unless nil, makes this a step of weeding, which has no output or inputs.
+	suspects [][]byte
 }
+
+// A step that finds mostly garbage ends all the same, and frees it.
+const mostPassedPerPiece = 4
 
 func (p *step) inputs() []run {
 	start := p.position + 1
@@ -45,8 +50,9 @@ func (s *Store) commitProgress(done progress, change func(*edit)) {
 
 // writePiece does the work of a step, and returns what commits it.
 func (s *Store) writePiece(next step) (commit func(), err error) {
-	// A step that finds mostly garbage ends all the same, and frees it.
-	const mostPassedPerPiece = 4
+	if next.suspects != nil {
+		return s.weed(next)
+	}
 	var rows merged
 	rows.start(next.inputs(), query{access: sweeping})
 	defer rows.close()
@@ -65,9 +71,8 @@ func (s *Store) writePiece(next step) (commit func(), err error) {
 			out.add(*rows.row)
 			err = out.err
 		}
-		if err == nil && rows.passedBytes-paid >= sliceBytes {
-			err = s.pace.spend(s.stopping, rows.passedBytes-paid)
-			paid = rows.passedBytes
+		if err == nil {
+			err = s.keepPace(&rows, &paid)
 		}
 	}
 	if rows.err != nil {
@@ -75,6 +80,16 @@ func (s *Store) writePiece(next step) (commit func(), err error) {
 	}
 	done.made, err = finishUnless(err, out)
 	return func() { s.commitProgress(done, func(e *edit) { e.applyStep(next, done) }) }, err
+}
+
+// keepPace rests for the bytes that a walk has passed beyond those that it has paid for, once they make a slice.
+func (s *Store) keepPace(rows *merged, paid *int64) error {
+	owed := rows.passedBytes - *paid
+	if owed < sliceBytes {
+		return nil
+	}
+	*paid += owed
+	return s.pace.spend(s.stopping, owed)
 }
 
 // finishUnless abandons a writer after an error. The writer may be nil.

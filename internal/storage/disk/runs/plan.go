@@ -17,6 +17,8 @@ type tuning struct {
 	leastAppendedBytes int64
 	// Less garbage than leastWasteBytes is never worth a merge at once.
 	leastWasteBytes int64
+	// leastWeeded is the weight of dead rows that a scan may have to pass at one place, beyond a multiple of the live ones.
+	leastWeeded int64
 	// patience is how long muchWaste waits.
 	patience time.Duration
 	// surveyInterval is the least time between two surveys of a table.
@@ -25,7 +27,7 @@ type tuning struct {
 
 var usualTuning = tuning{
 	blockBytes: 3500, fanIn: 8, leastPieceBytes: 8 << 20, mostPieceBytes: 256 << 20, leastAppendedBytes: 256 << 10,
-	leastWasteBytes: 1 << 20, patience: 5 * time.Minute, surveyInterval: 15 * time.Second,
+	leastWasteBytes: 1 << 20, leastWeeded: 512 << 10, patience: 5 * time.Minute, surveyInterval: 15 * time.Second,
 }
 
 // A table's waste is its garbage, or all that lies above its base if that is more. To merge the whole table frees
@@ -56,18 +58,24 @@ type note struct {
 	busy bool
 	// wastefulSince is when the waste reached muchWaste, or zero.
 	wastefulSince time.Time
-	garbageBytes  int64
-	surveyed      *table // only compared, and nil if a survey is needed
-	surveyedAt    time.Time
+	// The last survey found garbageBytes among surveyedBytes.
+	garbageBytes, surveyedBytes int64
+	surveyed                    *table // only compared, and nil if a survey is needed
+	surveyedAt                  time.Time
 	// wholeMerges counts the steps of merges into the base, each of which outdates a survey.
 	wholeMerges int
+	suspects    suspects
+	// weeded means that the last step was one of weeding.
+	weeded bool
 }
 
-func (p *planner) noteOf(t *table) *note {
-	own := p.notes[string(t.Start)]
+func (p *planner) noteOf(t *table) *note { return p.noteAt(t.Start) }
+
+func (p *planner) noteAt(prefix []byte) *note {
+	own := p.notes[string(prefix)]
 	if own == nil {
 		own = new(note)
-		p.notes[string(t.Start)] = own
+		p.notes[string(prefix)] = own
 	}
 	return own
 }
@@ -87,6 +95,7 @@ type urgency float64
 const (
 	toBeginWhole    urgency = 1 // and the share of waste
 	toContinueWhole urgency = 3
+	toWeed          urgency = 3.5
 	toMergeTier     urgency = 4 // and the number of runs
 )
 
@@ -98,10 +107,17 @@ func (p *planner) choose(hold func() *version, purges uint64, now time.Time) (be
 	v := hold()
 	defer v.release()
 	var most urgency
+	weeds := false
 	for _, each := range v.tables {
 		next, urgent := p.stepFor(v, each, purges, now)
-		if urgent > most && !p.noteOf(each).busy {
-			best, most = next, urgent
+		own := p.noteOf(each)
+		// Weeding takes turns with a table's merges, so that neither can starve the other. It frees no room for certain.
+		mayWeed := own.suspects.bytes > 0 && (urgent == 0 || !own.weeded) && v.converted(each) && !p.diskFull
+		if mayWeed {
+			next, urgent = step{table: each}, max(urgent, toWeed)
+		}
+		if urgent > most && !own.busy {
+			best, most, weeds = next, urgent, mayWeed
 		}
 	}
 	if most == 0 {
@@ -110,7 +126,11 @@ func (p *planner) choose(hold func() *version, purges uint64, now time.Time) (be
 	best.table.hold()
 	best.bottom = best.position == 0 && v.converted(best.table)
 	best.pieceBytes = max(1, p.pieceBytes(bytesOf(best.table.runs...))>>p.cramped)
-	p.noteOf(best.table).busy = true
+	own := p.noteOf(best.table)
+	own.busy, own.weeded = true, weeds
+	if weeds {
+		best.suspects = own.suspects.take()
+	}
 	return best, true
 }
 
@@ -124,7 +144,7 @@ func (p *planner) finish(done step) {
 	own := p.noteOf(done.table)
 	own.busy = false
 	if done.output.tier == baseTier {
-		*own = note{surveyedAt: own.surveyedAt, wholeMerges: own.wholeMerges + 1}
+		*own = note{surveyedAt: own.surveyedAt, wholeMerges: own.wholeMerges + 1, suspects: own.suspects}
 	}
 	done.table.release()
 }
@@ -212,10 +232,12 @@ func (t tuning) overdueRuns(of *table) (count int) {
 // wholeDue reports whether to merge all of a table into a new base, and the share of it that is waste.
 func (p *planner) wholeDue(t *table, purges uint64, now time.Time) (share float64, due bool) {
 	own, total := p.noteOf(t), bytesOf(t.runs...)
-	waste := max(own.garbageBytes, total-bytesOf(t.runs[0]))
+	// What a table has shrunk by was garbage.
+	garbage := own.garbageBytes - max(0, own.surveyedBytes-total)
+	waste := max(garbage, total-bytesOf(t.runs[0]))
 	share = float64(waste) / float64(total)
 	// A copy leaves a file for every few pages.
-	fragmented := int64(len(t.runs[0].pieces)) > 32+8*total/p.pieceBytes(total)
+	fragmented := int64(t.runs[0].fileCount()) > 32+8*total/p.pieceBytes(total)
 	switch {
 	case share < muchWaste*2/3 && !fragmented: // one low estimate does not end the wait
 		own.wastefulSince = time.Time{}
@@ -224,10 +246,10 @@ func (p *planner) wholeDue(t *table, purges uint64, now time.Time) (share float6
 	}
 	switch {
 	case t.runs[0].purges < purges:
-		return share, true
+		return 1, true // or tables that are always wasteful would always go first
 	case p.diskFull:
-		return share, own.garbageBytes >= max(p.leastWasteBytes/4, int64(someGarbage*float64(total)))
-	case own.garbageBytes >= max(p.leastWasteBytes, int64(mostlyGarbage*float64(total))):
+		return share, garbage >= max(p.leastWasteBytes/4, int64(someGarbage*float64(total)))
+	case garbage >= max(p.leastWasteBytes, int64(mostlyGarbage*float64(total))):
 		return share, true
 	}
 	return share, (share >= muchWaste || fragmented) && now.Sub(own.wastefulSince) >= p.patience

@@ -112,7 +112,7 @@ func open(path string, pebble *pebblestore.Store, options Options, tuned tuning)
 	s.planner = planner{tuning: tuned, notes: map[string]*note{}}
 	files := patient.New(options.FS, expendable, options.Logger, s.fail)
 	s.folder = newFolder(files, path, options.OpenFiles, min(options.CacheBytes/2, mostBlockCacheBytes))
-	s.tip = &version{layout: s.layout, fail: s.fail}
+	s.tip = &version{layout: s.layout, fail: s.fail, planner: &s.planner}
 	s.splitting = Used(pebble)
 	if err := s.recover(); err != nil {
 		return nil, fmt.Errorf("opening %s: %w", s.folder.path, err)

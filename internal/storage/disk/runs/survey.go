@@ -31,7 +31,8 @@ func (s *Store) surveyOne(now time.Time) (found bool, err error) {
 	own.surveyedAt = now
 	if own.wholeMerges == wholeMerges {
 		own.surveyed = chosen
-		own.garbageBytes = int64(share * float64(bytesOf(chosen.runs...)))
+		own.surveyedBytes = bytesOf(chosen.runs...)
+		own.garbageBytes = int64(share * float64(own.surveyedBytes))
 	}
 	signal(s.changed)
 	return true, nil
@@ -65,22 +66,23 @@ func (s *Store) garbageShare(t *table) (float64, error) {
 	stride := bytesOf(t.runs...)/surveySamples + 1
 	next, dead := rand.Int64N(stride), 0
 	for position, each := range t.runs {
-		for _, part := range each.pieces {
-			for ; next < part.file.size; next += stride {
-				sample, err := part.file.sample(float64(next) / float64(part.file.size))
+		for f := range each.files {
+			for ; next < f.size; next += stride {
+				sample, err := f.sample(float64(next) / float64(f.size))
 				if err != nil {
-					return 0, part.file.blame(err)
+					return 0, f.blame(err)
 				}
 				family := hashOf(sample.name[:s.layout.Family(sample.name)])
 				_, replaced, err := search(t.runs[position+1:], sample.name, &family)
 				if err != nil {
 					return 0, err
 				}
-				if replaced || sample.deleted || part.within(only(sample.name)).empty() {
+				there := each.overlapping(only(sample.name))
+				if replaced || sample.deleted || len(there) == 0 || there[0].file != f {
 					dead++
 				}
 			}
-			next -= part.file.size
+			next -= f.size
 		}
 	}
 	return float64(dead) / surveySamples, nil

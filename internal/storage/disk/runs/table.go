@@ -30,7 +30,7 @@ func (n names) within(other names) names {
 	return n
 }
 
-// piece is the rows of a file that still count. It is all of them, until a merge has taken the first or a span has been deleted.
+// piece is the rows of a file that still count. It is all of them, until a merge has taken the first, or a range has been deleted or weeded.
 type piece struct {
 	names
 	file *file
@@ -96,11 +96,31 @@ func (r run) followedBy(later ...piece) run {
 	return r
 }
 
-// bytesOf counts the whole of each piece's file.
+// files gives each once, though one with holes has several pieces.
+func (r run) files(yield func(*file) bool) {
+	for position, part := range r.pieces {
+		earlier := position - 1
+		for earlier >= 0 && r.pieces[earlier].file != part.file && bytes.Compare(r.pieces[earlier].to, part.file.first) > 0 {
+			earlier--
+		}
+		if (earlier < 0 || r.pieces[earlier].file != part.file) && !yield(part.file) {
+			return
+		}
+	}
+}
+
+func (r run) fileCount() (count int) {
+	for range r.files {
+		count++
+	}
+	return count
+}
+
+// bytesOf counts the whole of each file.
 func bytesOf(runs ...run) (total int64) {
 	for _, each := range runs {
-		for _, part := range each.pieces {
-			total += part.file.size
+		for f := range each.files {
+			total += f.size
 		}
 	}
 	return total
@@ -146,6 +166,21 @@ func (t *table) files() map[*file]struct{} {
 		t.eachPiece(func(each piece) { files[each.file] = struct{}{} })
 	}
 	return files
+}
+
+// purges is the store's count when the table's last finished merge into a base was begun.
+func (t *table) purges() uint64 {
+	if t.runs[0].inputs > 0 {
+		return t.runs[1].purges
+	}
+	return t.runs[0].purges
+}
+
+func (t *table) holes() (count int) {
+	for _, each := range t.runs {
+		count += len(each.pieces) - each.fileCount()
+	}
+	return count
 }
 
 func (t *table) eachPiece(visit func(piece)) {

@@ -21,7 +21,9 @@ func (e TableError) Unwrap() error { return e.error }
 type version struct {
 	layout disk.Layout
 	fail   func(error) // never returns
-	tables []*table    // in order
+	// planner is told of suspects. It is nil in a store that is only read.
+	planner *planner
+	tables  []*table // in order
 	// swept is how far the conversion has come. Pebble has no table's row before this key. From it on,
 	// what Pebble has of a table counts as a run below all the others.
 	swept []byte
@@ -195,6 +197,8 @@ type tableScan struct {
 	family  familyHash
 	key     []byte
 	keyRoom [96]byte
+	// deadWeight is what it has passed since it last named a suspect.
+	deadWeight int64
 }
 
 func (v *version) newScan(t *table, visit func(key, value []byte) bool) *tableScan {
@@ -220,7 +224,11 @@ func (s *tableScan) advance() {
 
 // offer visits the runs' present row, and moves on only if more is wanted.
 func (s *tableScan) offer() (more bool) {
-	s.key = append(s.key[:len(s.table.Start)], s.rows.name...)
+	if s.rows.deleted {
+		s.notePassed()
+	} else {
+		s.key = append(s.key[:len(s.table.Start)], s.rows.name...)
+	}
 	more = s.rows.deleted || s.visit(s.key, s.rows.value)
 	if more {
 		s.advance()

@@ -24,7 +24,7 @@ func (v *view) Close() {
 // Narrow is for disk.Narrow. Merges replace every file in time, so a long view of all tables would double the store.
 func (v *view) Narrow(span disk.Span) disk.View {
 	defer v.Close()
-	part := &version{layout: v.layout, fail: v.fail, swept: v.swept, rest: v.rest}
+	part := &version{layout: v.layout, fail: v.fail, planner: v.planner, swept: v.swept, rest: v.rest}
 	for _, each := range v.tables {
 		if _, overlaps := each.namesIn(span); overlaps {
 			each.hold()

@@ -23,6 +23,7 @@ type write struct {
 	begun, prepared bool
 	spans           []disk.Span
 	added           []addition
+	suspects        []suspect
 	arrival         *arrival // nil unless it has parts of another store's files
 }
 
@@ -32,12 +33,16 @@ type addition struct {
 	file  *file
 }
 
+// suspect is a deletion that has been drawn for weeding.
+type suspect struct{ table, name []byte }
+
 // landing is a batch that Pebble has been given.
 type landing struct {
-	version *version
-	done    func()
-	memory  int64
-	landed  chan struct{} // nil, unless the store itself waits
+	version  *version
+	done     func()
+	memory   int64
+	suspects []suspect
+	landed   chan struct{} // nil, unless the store itself waits
 }
 
 // Write implements disk.Store. It cannot refuse, so the queue is bounded by the owner, who stops taking work when QueuedBytes is high.
@@ -128,6 +133,9 @@ func (s *Store) split(w *write) error {
 		switch {
 		case open != nil:
 			open.add(row{change.Key[len(prefix):], change.Value, change.Action == disk.Delete})
+			if change.Action == disk.Delete && s.tuning.drawsSuspect() {
+				w.suspects = append(w.suspects, suspect{prefix, bytes.Clone(change.Key[len(prefix):])})
+			}
 		case change.Action == disk.Put:
 			rest.Put(change.Key, change.Value)
 		default:
@@ -155,7 +163,7 @@ func (s *Store) passOn(w *write) {
 	if !w.dueAt.IsZero() {
 		w.batch.Patience = max(1, time.Until(w.dueAt))
 	}
-	s.submit(e, landing{done: w.done, memory: w.memory})
+	s.submit(e, landing{done: w.done, memory: w.memory, suspects: w.suspects})
 	for _, each := range w.added {
 		each.file.release()
 	}
@@ -181,7 +189,7 @@ func (s *Store) addRun(e *edit, added addition) {
 
 // newEdit starts from the last version that was submitted. The caller holds the mutex until it has submitted this one.
 func (s *Store) newEdit(batch *disk.Batch) *edit {
-	next := &version{layout: s.layout, fail: s.tip.fail, tables: slices.Clone(s.tip.tables), swept: s.tip.swept}
+	next := &version{layout: s.layout, fail: s.tip.fail, planner: s.tip.planner, tables: slices.Clone(s.tip.tables), swept: s.tip.swept}
 	return &edit{next, batch, &s.lineages}
 }
 
@@ -225,6 +233,9 @@ func (s *Store) land(count int) {
 			each.version.release()
 		}
 		s.queuedBytes.Add(-each.memory)
+		for _, drawn := range each.suspects {
+			s.planner.suspect(drawn.table, drawn.name)
+		}
 		if each.landed != nil {
 			close(each.landed)
 		}
