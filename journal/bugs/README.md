@@ -493,3 +493,5 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [N2: A strong write was lost though a new machine had it](N2-snapshots-forget-a-machine.md)
 - [N11: Hosts that took over in a cut were forgotten, and later served old data](N11-hosts-replaced-in-a-cut.md)
 - [R4: A power cut during a move set data aside](R4-move-set-data-aside.md)
+- [G1: A small queue that had been used for long stalled its shard](G1-old-queue-stalled-its-shard.md)
+- [G2: A purge could wait for ever beside merges, and the scrub missed a deleted file](G2-purge-waited-and-scrub-missed.md)

@@ -112,7 +112,8 @@ func (p *planner) choose(hold func() *version, purges uint64, now time.Time) (be
 		next, urgent := p.stepFor(v, each, purges, now)
 		own := p.noteOf(each)
 		// Weeding takes turns with a table's merges, so that neither can starve the other. It frees no room for certain.
-		mayWeed := own.suspects.bytes > 0 && (urgent == 0 || !own.weeded) && v.converted(each) && !p.diskFull
+		mayWeed := own.suspects.bytes > 0 && (urgent == 0 || !own.weeded) && !p.diskFull &&
+			v.converted(each) && each.runs[0].tier != heldTier
 		if mayWeed {
 			next, urgent = step{table: each}, max(urgent, toWeed)
 		}

@@ -34,6 +34,9 @@ func (s *Store) scrub() {
 // It stops if nobody else does any more, so as not to keep the room.
 func (f *file) verify(passed func(bytes int) error) error {
 	const alone = 1
+	if err := f.checkSize(); err != nil {
+		return err
+	}
 	index, _, err := f.readIndex()
 	if err != nil {
 		return err

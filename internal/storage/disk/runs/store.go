@@ -168,15 +168,20 @@ func (v *version) checkSizes() error {
 
 func (t *table) checkSizes() error {
 	for f := range t.files() {
-		info, err := f.folder.files.Stat(f.folder.pathOf(f.number))
-		if err == nil && info.Size() != f.size {
-			err = damaged(fmt.Sprint("the file has ", info.Size(), " bytes, and should have ", f.size))
-		}
-		if err != nil {
+		if err := f.checkSize(); err != nil {
 			return f.blame(err)
 		}
 	}
 	return nil
+}
+
+// checkSize goes by the file's name, since an open handle would read on after something had deleted that.
+func (f *file) checkSize() error {
+	info, err := f.folder.files.Stat(f.folder.pathOf(f.number))
+	if err == nil && info.Size() != f.size {
+		err = damaged(fmt.Sprint("the file has ", info.Size(), " bytes, and should have ", f.size))
+	}
+	return err
 }
 
 func (s *Store) makeFolder() error {

@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -210,6 +211,37 @@ func TestWeedingChangesNoRow(t *testing.T) {
 				t.Errorf("the store ends with the wrong rows, or has weeded only %d times", weeded)
 			}
 		})
+	}
+}
+
+// The copy's other half will name the whole file.
+func TestAFileThatIsHeldForACopyIsNotWeeded(t *testing.T) {
+	s, batch := openConverted(t, vfs.NewMem()), new(disk.Batch)
+	defer s.Close()
+	for number := range 100 {
+		batch.Delete(numbered("t0", number))
+	}
+	writeAndWait(s, batch)
+	s.commit(func(e *edit) {
+		held := e.tables[0]
+		e.replace(held, []run{{pieces: held.runs[0].pieces, tier: heldTier}}, e.newLineage())
+	})
+	contentOf(s)
+	mergeAll(t, s, time.Now())
+	if rows := rowsPassed(s, everything); rows != 100 {
+		t.Errorf("%d rows are left", rows)
+	}
+}
+
+func TestTheScrubMissesNoFileThatWasDeletedWhileOpen(t *testing.T) {
+	files := vfs.NewMem()
+	s := openRoomy(t, files)
+	writeAndWait(s, filled("t0", 100, 100))
+	contentOf(s)
+	f := s.folder.all()[0]
+	check(t, files.Remove(s.folder.pathOf(f.number)))
+	if err := f.blame(f.verify(func(int) error { return nil })); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("the scrub gave %v", err)
 	}
 }
 
