@@ -134,6 +134,9 @@ func (r *traffic) churn() (changes []disk.Change) {
 	for range 1 + r.IntN(3) {
 		family, first := familyOf([]byte{'t', "001"[r.IntN(3)]}, fmt.Sprint(r.IntN(4))), r.IntN(150)
 		deletes := r.IntN(2) == 0
+		if span := disk.Prefixed(family); r.IntN(12) == 0 {
+			changes = append(changes, disk.Change{Action: disk.DeleteSpan, Key: span.Start, Value: span.End})
+		}
 		for number := range r.IntN(60) {
 			change := disk.Change{Action: disk.Delete, Key: fmt.Appendf(family[:len(family):len(family)], "e%03d", first+number)}
 			if deletes == (r.IntN(8) == 0) {
@@ -152,7 +155,6 @@ func TestWeedingChangesNoRow(t *testing.T) {
 			t.Parallel()
 			random, model, files := newTraffic(seed), memory.New(), newCrashableFS()
 			s := openConverted(t, files)
-			defer func() { s.Close() }()
 			var commit func()
 			finish := func() {
 				if commit != nil {
@@ -163,16 +165,21 @@ func TestWeedingChangesNoRow(t *testing.T) {
 			weeded := 0
 			for number := range 1000 / thinning {
 				switch choice := random.IntN(100); {
-				case choice < 35:
+				case choice < 25:
 					changes := random.churn()
 					if choice < 5 {
 						changes = random.changes(3)
+					} else if choice < 10 {
+						s.purges.Add(1)
 					}
 					model.Write(batchOf(changes), nil)
 					writeAndWait(s, batchOf(changes))
-				case choice < 95 && commit != nil:
+				case choice < 98 && commit != nil:
 					finish()
-				case choice < 95:
+				case choice < 98:
+					for _, own := range s.planner.notes {
+						own.weeded = random.IntN(3) > 0 // so that merges often begin while there is something to weed
+					}
 					next, found := s.planner.choose(s.hold, s.purges.Load(), time.Time{})
 					if !found {
 						continue
@@ -186,8 +193,6 @@ func TestWeedingChangesNoRow(t *testing.T) {
 						}
 						s.planner.finish(next)
 					}
-				case choice < 97:
-					s.purges.Add(1)
 				default:
 					left := &crashableFS{MemFS: files.crash(50 * rand.IntN(3))}
 					finish()
@@ -210,6 +215,7 @@ func TestWeedingChangesNoRow(t *testing.T) {
 			if contentOf(s) != contentOf(model) || weeded < 20/thinning {
 				t.Errorf("the store ends with the wrong rows, or has weeded only %d times", weeded)
 			}
+			check(t, s.Close())
 		})
 	}
 }
