@@ -38,6 +38,9 @@ It is in `peers/unwitnessed.go`, and changes no message, so it also holds at ver
 
 From version 6, a write to a key whose deadline is in doubt waits as a read does (`evaluate.Doubtful`), and reservations age by as much of the outage as has been counted.
 
+**A wrong guess.** That wait first went by the raw wall clocks, which the logs already had. It then refused writes to live keys whenever the clocks stepped while the nodes were unsure.
+Each entry now also has what the clocks are known to have gained, so writes and reads wait for the same keys.
+
 ## What it cost
 
 - **A new way to expire early.** If every clock in reach jumps ahead by under an hour in the outage, every lifetime in the cluster loses that much. Version 5 refused those keys, and lost nothing.

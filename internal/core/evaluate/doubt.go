@@ -13,5 +13,5 @@ func Doubtful(record *table.Record, leader hlc.Reading, log version.Number) hlc.
 	if leader.Sure || log < version.Sixth {
 		return 0
 	}
-	return Premature(record, command.Lifetime{}, min(leader.Latest, leader.Latest.Add(-leader.Lead)), leader.Earliest)
+	return Premature(record, command.Lifetime{}, leader.Apparent(), leader.Earliest)
 }

@@ -98,6 +98,7 @@ func (p *Peers) lock() *knowledge {
 	node.clock.CatchUp(p.clock)
 	node.rest.workedAt = max(node.rest.workedAt, p.rest.workedAt)
 	s.version = max(s.version, p.version)
+	node.time.logsGained = s.version >= version.Sixth
 	return node
 }
 

@@ -101,6 +101,7 @@ type timekeeping struct {
 	lead         wallsLead
 	recalled     recollection
 	unwitnessed  unwitnessed
+	logsGained   bool                     // as in hlc.Reading
 	operator     bounds                   // the clock that came with an operator's word, if any has
 	struck       map[topology.NodeID]bool // by an operator; never changed in place
 	walls, times poll                     // reused from one tick to the next
@@ -185,7 +186,7 @@ func (p *knowledge) calibrate() {
 		if recalled := p.pollRecalled().median(); recalled.known {
 			apparent = min(apparent, recalled.high)
 		}
-		reading.Gained = date.at(now).Sub(apparent.at(now))
+		reading.Gained, reading.LogsGained = date.at(now).Sub(apparent.at(now)), t.logsGained
 	}
 	p.clock.Calibrate(reading)
 	t.calibratedAt = now

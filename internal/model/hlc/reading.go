@@ -13,8 +13,10 @@ type Reading struct {
 	Behind bool
 	// Lead is how far that time is ahead of the wall clocks.
 	Lead time.Duration
-	// Gained is how far an unsure node recalls those clocks to have been ahead of the time. No log has it.
+	// Gained is how far an unsure node recalls those clocks to have been ahead of the time.
 	Gained time.Duration
+	// LogsGained means that the cluster is at version 6 or later, whose entries have a place for Gained.
+	LogsGained bool
 }
 
 // Apparent returns the time that it is, unless every wall clock that an unsure node hears has turned fast in its outage.

@@ -15,6 +15,9 @@ func (w *Writer) LastReading(reading hlc.Reading) {
 	w.Uint(uint64(reading.Latest - reading.Earliest))
 	w.Bool(reading.Sure)
 	w.Int(int64(reading.Lead))
+	if reading.LogsGained && reading.Gained != 0 {
+		w.Int(int64(reading.Gained))
+	}
 }
 
 // LastReading reads what Writer.LastReading wrote.
@@ -23,5 +26,9 @@ func (r *Reader) LastReading() hlc.Reading {
 		return hlc.Reading{}
 	}
 	earliest := r.Stamp()
-	return hlc.Reading{Earliest: earliest, Latest: earliest + r.ShortStamp(), Sure: r.Bool(), Lead: time.Duration(r.Int())}
+	reading := hlc.Reading{Earliest: earliest, Latest: earliest + r.ShortStamp(), Sure: r.Bool(), Lead: time.Duration(r.Int())}
+	if r.More() {
+		reading.Gained, reading.LogsGained = time.Duration(r.Int()), true
+	}
+	return reading
 }
