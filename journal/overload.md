@@ -124,4 +124,13 @@ The moment is taken from the wall clock, so that nodes need no message for it. N
 
 **A long timeout** used to multiply a throttle's limit. Such requests then held every place, and their latency was divided down so as not to count. They now [wait outside](bugs/V18-patient-requests-starved-the-rest.md), in a line of the same length.
 
+**Real floods are less tidy than the model.** Nine nodes on one core were offered 9,500 strong writes a second for 25 s, on a crowded machine. From the fifth second on, a second's median was 200 to 900 ms
+under the release before, with one of 1.8 s. The form above answered more, but at 600 to 2,000 ms: starved nodes are slow whatever one throttle does, and requests that run out of time all take equally long. So now:
+
+- A throttle that closes on a growing queue has no brief trial, and cuts by Little's law at once.
+- A round in which requests ran out of time shows nothing, and a long trial needs two rounds.
+- While a lane waits over 20 ms for its turns, a trial raises the base only as far as it used to, and opens nothing. Beside a lagging link, that wait was 6 to 14 ms.
+
+In the model that costs a flood beside a delay of a second some of its rate: 52 to 65% of capacity is used, where over 70% was.
+
 The floods of the tables above have not been measured again.

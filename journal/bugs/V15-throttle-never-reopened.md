@@ -10,6 +10,6 @@
 
 **What failed.** Only removing the cap let the queue of a real flood creep up without end, as each throttle took the others' queue for a delay.
 
-**Cost.** Beside a delay of 300 ms or more, a flood is served at 70 to 90% of capacity in the model, and about every ten seconds its queue swells and drains.
+**Cost.** Beside a delay, a flood is served at as little as 70% of capacity in the model, or 50% if the delay is a second, and about every ten seconds its queue swells and drains.
 
 **Test.** `TestAFloodBesideADelayIsShedAndWhatFollowsIsServed`, `TestADelayThatBeginsInAFloodEndsItsRefusalsWithIt` and `TestTheQueueOfALongFloodDoesNotCreepUp`.

@@ -248,6 +248,7 @@ func (n *Node) begin(request *command.Request, counted *throttle.Throttle, done 
 		if counted != nil {
 			counted.End(claim)
 			if showsLoad(c, &response) {
+				counted.Starved = n.admission.starved()
 				counted.Note(began, request.Timeout, n.pressure(), n.Clock.Elapsed())
 			}
 		}

@@ -24,10 +24,29 @@ type admission struct {
 	// refusedLocal means that a throttle of weaker requests has refused one since the last tick.
 	refusedLocal bool
 	refusedAt    time.Duration // when one last had
+	shedAt       time.Duration // the same for any throttle
 	floods       uint64        // the node's count, at the last tick
 	floodedUntil time.Duration
 	period       time.Duration // of the wall clock, in which the throttles last reconsidered
+
+	tickedAt, tickGap time.Duration
+	wasBusy           bool
 }
+
+// noteTick keeps the mean time between ticks over about the last second. Those of an idle lane are far apart on purpose.
+func (a *admission) noteTick(now time.Duration, busy bool) {
+	gap := now - a.tickedAt
+	weight := min(gap.Seconds(), 1)
+	if !a.wasBusy {
+		gap = 0
+	}
+	a.tickGap += time.Duration(weight * float64(gap-a.tickGap))
+	a.tickedAt = now
+	a.wasBusy = busy
+}
+
+// starved goes by how long the lane waits for a turn. A slow disk or link leaves it on time.
+func (a *admission) starved() bool { return a.tickGap > 4*busyTick }
 
 func newAdmission(shards int) admission {
 	all := make([]throttles, shards)
@@ -98,6 +117,7 @@ func (n *Node) awaitPlace(own *throttle.Throttle, request *command.Request, done
 
 func (n *Node) shed(request *command.Request) *command.Error {
 	n.Counters["requests shed"]++
+	n.admission.shedAt = n.Clock.Elapsed()
 	n.admission.refusedLocal = n.admission.refusedLocal || request.Level != command.Strong
 	return errTooManyRequests
 }
@@ -121,13 +141,15 @@ func (n *Node) Shedding() bool { return n.shared.shedding.Load() != 0 }
 func (n *Node) tickAdmission() {
 	const lasts = time.Second
 	a := &n.admission
+	a.noteTick(n.Clock.Elapsed(), n.inProgress > 0)
 	a.line.Poll(n.Clock.Elapsed())
 	if period := n.Peers.Wall().Sub(0).Truncate(throttle.ReconsiderEvery); period != a.period {
 		a.period = period
+		flooded := n.pressure() == throttle.Flooded || n.Clock.Since(a.shedAt) < lasts
 		for shard := range a.throttles {
 			own := &a.throttles[shard]
 			for _, one := range [...]*throttle.Throttle{&own.reads, &own.writes, &own.strong} {
-				one.Reconsider(n.pressure(), n.Clock.Elapsed())
+				one.Reconsider(flooded, n.Clock.Elapsed())
 			}
 		}
 	}

@@ -105,7 +105,7 @@ func (r *region) reconsider() {
 	r.period = r.now / ReconsiderEvery
 	for node := range r.nodes {
 		for shard := range r.nodes[node].throttles {
-			r.nodes[node].throttles[shard].Reconsider(r.pressureAt(node, r.now), r.now)
+			r.nodes[node].throttles[shard].Reconsider(r.pressureAt(node, r.now) == Flooded, r.now)
 		}
 	}
 }
@@ -176,7 +176,9 @@ func TestAFloodBesideADelayIsShedAndWhatFollowsIsServed(t *testing.T) {
 		r.offer(2, 15*time.Second)
 		// Beside a delay the limit swings widely, since each change takes long to show.
 		leastUse := 0.9
-		if delay > 0 {
+		if delay >= time.Second {
+			leastUse = 0.5
+		} else if delay > 0 {
 			leastUse = 0.7
 		}
 		if s := r.offer(2, 10*time.Second); s.used < leastUse || s.queued > r.longestQueue()+delay {

@@ -77,15 +77,18 @@ type Throttle struct {
 	refusedAt time.Duration
 	round     round
 	trial     trial
-	// Until briefUntil a trial needs only one round. That is for a throttle that has just closed, so that a delay costs few refusals.
+	// Until briefUntil a trial needs only one round, so that a delay costs few refusals. That is for a throttle that has
+	// just closed, and ends at any sign of a queue.
 	briefUntil time.Duration
-	// flooded means that there has been a queue since the throttle closed.
-	flooded bool
+	// retrial means that Reconsider began the brief trials, in a flood.
+	retrial bool
 	raised  raise
 	// probationUntil follows a trial that opened the throttle. If a queue builds up by then, there is a flood after all.
 	probationUntil time.Duration
 	// regaining means that no queue has shown since a trial.
 	regaining bool
+	// Starved is set while the node is short of processor time. Slow answers are then the work of some flood, whatever a trial shows.
+	Starved bool
 }
 
 // round is the time from one change of the limit to the next. It counts only the requests that began in it, since the
@@ -94,14 +97,17 @@ type round struct {
 	beganAt  time.Duration
 	finished int
 	total    time.Duration
+	// expired means that some ran out of time, and so took as long as they could however long the queue was.
+	expired bool
 }
 
 // trial is a run of cuts that have made answers no quicker.
 type trial struct {
 	beganAt time.Duration
 	// Before it, so many were in progress, and took so long.
-	level float64
-	took  time.Duration
+	level  float64
+	took   time.Duration
+	rounds int
 }
 
 // raise says when a trial first raised the base, and from what. It is zero if none has.
@@ -128,6 +134,7 @@ func (t *Throttle) Note(began, timeout time.Duration, pressure Pressure, now tim
 	}
 	r.finished++
 	r.total += now - began
+	r.expired = r.expired || now-began > timeout*7/8
 	// The first to finish are the quickest, so a round waits for a good part of those that it let in.
 	if now-r.beganAt >= shortestRound && float64(r.finished) >= min(t.limit, float64(t.inProgress))/2 {
 		t.adjust(r.total/time.Duration(r.finished), now)
@@ -136,9 +143,10 @@ func (t *Throttle) Note(began, timeout time.Duration, pressure Pressure, now tim
 
 // watch decides whether an open throttle should close.
 func (t *Throttle) watch(took, timeout time.Duration, pressure Pressure, now time.Duration) {
+	sudden := took > 2*t.mean
 	t.learnBase(took, now)
 	if now < t.probationUntil { // a hiccup must not undo what the trial showed, and its own refusals are no word of a flood
-		t.queuedRun.note(took > t.base+2*t.margin(), now)
+		t.queuedRun.note(took > t.base+2*t.margin(), sudden, now)
 		if pressure != Light && t.queuedRun.hasLasted(lasting) {
 			t.close(now)
 		}
@@ -152,8 +160,8 @@ func (t *Throttle) watch(took, timeout time.Duration, pressure Pressure, now tim
 	if t.kind.mayLag {
 		slow = time.Duration(float64(slow) * Patience(timeout))
 	}
-	t.slowRun.note(took > max(slow, queued), now)
-	t.queuedRun.note(!t.kind.mayLag && took > queued, now)
+	t.slowRun.note(took > max(slow, queued), sudden, now)
+	t.queuedRun.note(!t.kind.mayLag && took > queued, sudden, now)
 	if pressure == Crowded && (t.slowRun.hasLasted(lasting) || t.queuedRun.hasLasted(queueLasting)) {
 		t.close(now)
 	}
@@ -163,15 +171,17 @@ func (t *Throttle) watch(took, timeout time.Duration, pressure Pressure, now tim
 type streak struct {
 	firstAt, lastAt time.Duration // when they finished
 	count           int
+	// sudden means that the first took over twice as long as those before it.
+	sudden bool
 }
 
-func (s *streak) note(tooLong bool, now time.Duration) {
+func (s *streak) note(tooLong, sudden bool, now time.Duration) {
 	if !tooLong {
 		s.count = 0
 		return
 	}
 	if s.count == 0 || now-s.lastAt > calm {
-		*s = streak{firstAt: now}
+		*s = streak{firstAt: now, sudden: sudden}
 	}
 	s.lastAt = now
 	s.count++
@@ -197,10 +207,10 @@ func (t *Throttle) learnBase(took, now time.Duration) {
 
 // close sets the first limit by Little's law, but cuts no more than a trial needs until a flood is sure.
 func (t *Throttle) close(now time.Duration) {
-	t.flooded = now < t.probationUntil
+	t.retrial = false
 	level := float64(t.inProgress)
 	kept := float64(t.base+t.margin()) / float64(max(t.mean, 1))
-	if !t.flooded {
+	if now >= t.probationUntil && !t.queueGrows() {
 		kept = max(kept, mostCut)
 		t.briefUntil = now + drainTime + t.mean
 	}
@@ -208,6 +218,19 @@ func (t *Throttle) close(now time.Duration) {
 	t.refusedAt = now
 	t.round = round{beganAt: now}
 	t.trial = trial{beganAt: now, level: level, took: t.mean}
+}
+
+// queueGrows reports whether far more are in progress than the latest answers' rate and latency account for.
+func (t *Throttle) queueGrows() bool {
+	run := t.queuedRun
+	if t.slowRun.count > run.count {
+		run = t.slowRun
+	}
+	if !run.hasLasted(lasting) || (run.sudden && !t.Starved) { // after a step, answers take a while to reach their rate
+		return false
+	}
+	steady := float64(run.count) * float64(t.mean) / float64(run.lastAt-run.firstAt)
+	return float64(t.inProgress) > 1.5*steady
 }
 
 func (t *Throttle) open(now time.Duration) {
@@ -221,6 +244,11 @@ func (t *Throttle) open(now time.Duration) {
 
 // adjust ends a round, whose requests took so long on average.
 func (t *Throttle) adjust(took, now time.Duration) {
+	// A delay comes as a step. A queue was still growing at the last cut, or has shrunk with it.
+	grew, shrank := float64(t.trial.took) > float64(t.mean)*(1+1.5*noise), float64(took) < float64(t.trial.took)*(1-2*noise)
+	if (grew || shrank) && !t.retrial {
+		t.briefUntil = 0
+	}
 	t.mean = took
 	t.base = min(t.base, (t.base+took)/2)
 	if t.cutsGainNothing(took, now) {
@@ -253,13 +281,16 @@ func (t *Throttle) cutsGainNothing(took, now time.Duration) bool {
 	change := float64(took)/float64(max(t.trial.took, 1)) - 1
 	least, brief := float64(t.kind.least), now < t.briefUntil
 	// A queue that was still growing hides what the cuts have gained, unless there is nothing more to cut.
-	if took <= t.base+t.margin() || change < -noise || (change > noise && (brief || t.limit > least)) {
+	if took <= t.base+t.margin()*7/8 || t.round.expired || change < -noise || (change > noise && (brief || t.limit > least)) {
 		t.trial = trial{beganAt: now, level: t.limit, took: took}
-		t.flooded = t.flooded || change < -2*noise
 		return false
 	}
+	if t.Starved && t.base >= t.kind.slow {
+		return false
+	}
+	t.trial.rounds++
 	deep := t.limit <= max(t.trial.level*mostCut, least)
-	return deep && (brief || now-t.trial.beganAt > drainTime)
+	return deep && (brief || (now-t.trial.beganAt > drainTime && t.trial.rounds > 1))
 }
 
 // takeForDelay gives the limit back.
@@ -273,10 +304,13 @@ func (t *Throttle) takeForDelay(took, now time.Duration) {
 		t.raised = raise{at: now, from: t.base}
 	}
 	t.base = took
+	if t.Starved {
+		t.base = min(took, t.kind.slow)
+	}
 	t.regaining = true
 	t.briefUntil = 0
 	t.round = round{beganAt: now}
-	if (brief && !t.flooded) || (!brief && took > t.kind.slow) {
+	if mayOpen := (brief && !t.retrial) || (!brief && took > t.kind.slow); mayOpen && !t.Starved {
 		t.probationUntil = now + drainTime + latencies*took
 		t.open(now)
 	}
@@ -289,10 +323,10 @@ const ReconsiderEvery = 10 * time.Second
 //
 // To a throttle, a queue that others keep standing looks like a delay. It would then aim a margin higher, they would
 // do the same, and so on without end. When they all cut together the queue goes, and only a real delay is found again.
-func (t *Throttle) Reconsider(pressure Pressure, now time.Duration) {
+func (t *Throttle) Reconsider(flooded bool, now time.Duration) {
 	const latencies = 20 // so that beside a long delay most of the time is not spent on trials
 	refusing := t.limit != 0 && now-t.refusedAt < calm/2
-	if t.raised.at == 0 || now-t.raised.at < latencies*t.base || (!refusing && pressure != Flooded) {
+	if t.raised.at == 0 || now-t.raised.at < latencies*t.base || (!refusing && !flooded) {
 		return
 	}
 	t.base = min(t.base, t.raised.from)
@@ -300,7 +334,7 @@ func (t *Throttle) Reconsider(pressure Pressure, now time.Duration) {
 	t.regaining = false
 	t.probationUntil = 0
 	if t.limit != 0 {
-		t.flooded = true
+		t.retrial = true
 		t.briefUntil = now + drainTime + t.mean
 	}
 }

@@ -158,3 +158,13 @@ func TestNoUserTakesEveryPlace(t *testing.T) {
 		t.Errorf("a second user got %d places", taken)
 	}
 }
+
+func TestAStarvedNodeTakesNoLongLatencyForADelay(t *testing.T) {
+	m := newModel(1, 1)
+	m.throttles[0].Starved = true
+	m.delay = time.Second
+	m.offer(0.1, 20*time.Second)
+	if o := m.offer(0.1, 5*time.Second); o.refused < o.offered/2 {
+		t.Errorf("only %d of %d are refused", o.refused, o.offered)
+	}
+}
