@@ -122,7 +122,7 @@ one or twelve throttles each, which share a queue (`grid_test.go`). It runs both
 
 The moment is taken from the wall clock, so that nodes need no message for it. Nodes whose clocks differ by seconds cut at different times, which drains the queue less.
 
-**A long timeout** used to multiply a throttle's limit. Such requests then held every place, and their latency was divided down so as not to count. They now [wait outside](bugs/V18-patient-requests-starved-the-rest.md), in a line of the same length.
+**A long timeout** used to multiply a throttle's limit. Such requests then held every place, and their latency was divided down so as not to count. They now [wait outside](bugs/V18-patient-requests-starved-the-rest.md), in a line that is at least as long.
 
 **Real floods are less tidy than the model.** Nine nodes on one core were offered 9,500 strong writes a second for 25 s, on a crowded machine. From the fifth second on, a second's median was 200 to 900 ms
 under the release before, with one of 1.8 s. The form above answered more, but at 600 to 2,000 ms: starved nodes are slow whatever one throttle does, and requests that run out of time all take equally long. So now:

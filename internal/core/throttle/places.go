@@ -7,6 +7,8 @@ const (
 	UsualTimeout = 2 * time.Second
 	// mostPatience is that of a minute, after which a node waits for nothing.
 	mostPatience = 30
+	// leastLine stands in for the limit in sizing the line, since a trial takes the limit far below what can be served.
+	leastLine = 64
 )
 
 // Patience returns how many times as long as usual a request may wait.
@@ -85,7 +87,7 @@ func (t *Throttle) ownShare() float64 {
 // Wait reports whether a request that has no place may wait for one. If so, StopWaiting must follow.
 // The line is as long as could be served in its spare time.
 func (t *Throttle) Wait(c Claim) (waits bool) {
-	if float64(t.waiting) >= t.limit*(Patience(c.Timeout)-1) {
+	if float64(t.waiting) >= max(t.limit, leastLine)*(Patience(c.Timeout)-1) {
 		return false
 	}
 	t.waiting++

@@ -141,7 +141,7 @@ func TestAPatientRequestWaitsInALineAndGetsNoLargerShare(t *testing.T) {
 	for closed.Wait(patient) {
 		line++
 	}
-	if line != (mostPatience-1)*Local.least || closed.Wait(usual) || !closed.Overtakes(patient) || closed.Overtakes(usual) {
+	if line != (mostPatience-1)*leastLine || closed.Wait(usual) || !closed.Overtakes(patient) || closed.Overtakes(usual) {
 		t.Errorf("%d may wait, or the line is not only for patient requests", line)
 	}
 	if closed.Refuses(usual, 2*Local.least, time.Second) {
