@@ -56,4 +56,4 @@ To replay the stream record by record was weighed again. It needs a second copy 
 
 A token that names only a strong write's lost publication is refused too, though the strong log has that write. Nothing tells it from a weaker write's.
 A token from the last moment before an outage takes one round trip within the region, the first time that a node sees it. A read compares its token with the latest hole of each stream.
-During a redo the shard takes no weaker write in that region, and answers few causal reads. The header has one more byte, and 16 bytes for each stop.
+During a redo the shard takes no weaker write in that region, answers few causal reads, and holds up backups. The header has one more byte, and 16 bytes for each stop.

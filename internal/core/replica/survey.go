@@ -126,6 +126,9 @@ func (r *Replica) settle(c *call.Call, past hlc.Vector, next func()) {
 		if r.regional.SpansGap(past) || r.regional.HasGap(r.region) {
 			return errResweeping
 		}
+		if r.regional.AmidRedo() {
+			return errRedoing
+		}
 		return r.notServing()
 	}, func() {
 		r.regionalLog.Submit(regional.Cover(past[r.region], past), c.Deadline, func(result consensus.ProposalResult) {

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -315,5 +316,23 @@ func TestWritesThatAnOperatorGaveUpAfterTheRecoveryAreNotRedone(t *testing.T) {
 		s.expect(!began, "a redo has begun")
 		s.awaitRedo()
 		s.settlesOn("GET n", "nil")
+	})
+}
+
+// A backup settles each shard first.
+func TestAShardDoesNotSettleOnHalfARedo(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.putBack(s.loseCounts())
+		s.awaitSomeRedone()
+		leader, _, _ := s.cast(us)
+		settled := false
+		leader.Visit(func(n *node.Node) {
+			n.Replica(0).Settle(hlc.Vector{}, 10*time.Second, func(response command.Response) {
+				settled = response.Error == nil
+				s.expect(!n.Replica(0).Regional().Redoing(), "the shard has settled amid its redo")
+			})
+		})
+		s.awaitRedo()
+		s.expect(settled, "the shard has not settled after its redo")
 	})
 }
