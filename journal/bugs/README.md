@@ -495,3 +495,5 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [R4: A power cut during a move set data aside](R4-move-set-data-aside.md)
 - [G1: A small queue that had been used for long stalled its shard](G1-old-queue-stalled-its-shard.md)
 - [G2: A purge could wait for ever beside merges, and the scrub missed a deleted file](G2-purge-waited-and-scrub-missed.md)
+- [U7: ioredis committed a transaction without its `WATCH` (partly open)](U7-ioredis-lost-its-watch.md)
+- [U8: redis-py runs a check-and-set twice if its reply is lost (open)](U8-redis-py-ran-a-transaction-twice.md)

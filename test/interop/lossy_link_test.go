@@ -12,16 +12,21 @@ import (
 	"github.com/quayside/tidemark/internal/model/resp"
 )
 
-// A lossyLink leads to a node, and breaks the connection that was to carry the reply to the first INCR.
+// A lossyLink leads to a node, and breaks the connection that was to carry the reply to the first INCR, or other victim.
 // The routes that pass through it name its own address, and not that of the seed from which a client got them.
 type lossyLink struct {
 	node, seed, address string
+	victim              func(words []string) bool
 
 	mutex  sync.Mutex
 	logins []string // of each INCR that the node got
 }
 
 func startLossyLink(t *testing.T, node string) *lossyLink {
+	return startLinkThatLoses(t, node, func(words []string) bool { return strings.HasPrefix(strings.ToUpper(words[0]), "INCR") })
+}
+
+func startLinkThatLoses(t *testing.T, node string, victim func(words []string) bool) *lossyLink {
 	var listeners [2]net.Listener
 	for index := range listeners {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -31,7 +36,7 @@ func startLossyLink(t *testing.T, node string) *lossyLink {
 		t.Cleanup(func() { listener.Close() })
 		listeners[index] = listener
 	}
-	l := &lossyLink{node: node, seed: listeners[0].Addr().String(), address: listeners[1].Addr().String()}
+	l := &lossyLink{node: node, victim: victim, seed: listeners[0].Addr().String(), address: listeners[1].Addr().String()}
 	for _, listener := range listeners {
 		go func() {
 			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
@@ -65,7 +70,7 @@ func (l *lossyLink) relay(near net.Conn) {
 			login = words[at+1]
 		}
 		far.Write(resp.AppendCommand(nil, words...))
-		if _, err := replies.Read(); err != nil || (strings.HasPrefix(strings.ToUpper(words[0]), "INCR") && l.note(login) == 1) {
+		if _, err := replies.Read(); err != nil || (l.victim(words) && l.note(login) == 1) {
 			return
 		}
 		near.Write(bytes.ReplaceAll(reply.Bytes(), portOf(l.node), portOf(l.address)))

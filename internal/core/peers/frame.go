@@ -47,6 +47,7 @@ type header struct {
 	catchingUp           bool // as in Peers.CatchingUp
 	health               Health
 	room                 Room
+	rumour               hop // from version 6
 	activity             activity
 	sentAt               time.Duration // on the sender's monotonic clock
 	echo                 time.Duration // the receiver's latest sentAt, plus the time since it arrived
@@ -61,6 +62,9 @@ type header struct {
 
 // The lane has the rest of the activity's byte.
 const activityBits = 2
+
+// The rumour has the rest of the room's byte.
+const roomBits = 6
 
 const headerSize = 1 + 4*2 + 5*8 + 9 + 4*8 + 2 + 2*8
 
@@ -89,7 +93,7 @@ func (h *header) seal(frame []byte) []byte {
 	w.Bool(h.hung)
 	w.Bool(h.catchingUp)
 	w.Byte(byte(h.health))
-	w.Byte(byte(h.room))
+	w.Byte(byte(h.room) | byte(h.rumour)<<roomBits)
 	w.Byte(byte(h.activity) | byte(h.lane)<<activityBits)
 	w.Fixed(uint64(h.sentAt))
 	w.Fixed(uint64(h.echo))
@@ -148,6 +152,8 @@ func (p *Peers) parseFrame(frame []byte) (h header, messages []byte, err error) 
 	if r.Err() != nil || h.time > hlc.Max || end < headerSize {
 		return header{}, nil, wire.ErrMalformed
 	}
+	h.rumour = hop(h.room >> roomBits)
+	h.room &= 1<<roomBits - 1
 	h.lane = int(h.activity >> activityBits)
 	h.activity &= 1<<activityBits - 1
 	return h, frame[headerSize:end], nil

@@ -14,6 +14,7 @@ import (
 // The node has one, and each of its lanes reads a copy (lanes.go).
 type knowledge struct {
 	elsewhere atomic.Pointer[[]topology.NodeID] // see Elsewhere
+	rumour    rumour
 
 	self    topology.NodeID
 	cluster *topology.Map
@@ -45,6 +46,7 @@ type peer struct {
 	sentAt       time.Duration // directly
 	boot         uint64
 	windows      []window // of its latest boots
+	met          bool     // some frame of its has been heard
 	disconnected bool     // it has closed its connection since its latest frame
 	// knownTo is its latest boot to have shown that it hears this one, which it first did at knownSince.
 	knownTo    uint64
@@ -207,6 +209,8 @@ func (p *knowledge) take(h *header) (deliver, answer bool) {
 
 func (p *knowledge) hear(h *header) {
 	other, now := &p.all[h.from], p.clock.Elapsed()
+	p.rumour.hear(h.rumour, other.pingEvery != 0 && !other.met, now)
+	other.met = true
 	if other.boot != h.fromBoot {
 		p.bootsHeard++
 	}

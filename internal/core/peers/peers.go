@@ -262,6 +262,7 @@ func (p *knowledge) describe(h *header, madeAt time.Duration) {
 	h.hung = p.vitals.hung
 	h.catchingUp = p.vitals.catchingUp
 	h.room = p.vitals.room
+	h.rumour = p.rumour.tell(now, h.version)
 	h.diskDelay = p.vitals.diskDelay
 	h.health = p.health
 	h.activity = p.rest.activity

@@ -247,9 +247,10 @@ func (h *host) live(ctx context.Context) error {
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
 		Sampler: h.sampler, Started: h.loop.origin, Slept: h.slept, Prefetch: h.prefetch, Reach: h.core.Reach, Load: h.core,
-		Braids:   braids(),
-		Reactors: server.ReactorsFor(h.cores),
-		Now:      h.loop.date,
+		LooseWatches: h.core.Peers,
+		Braids:       braids(),
+		Reactors:     server.ReactorsFor(h.cores),
+		Now:          h.loop.date,
 	})
 	h.frontUsage = front.Usage
 	h.measureDisk()

@@ -20,7 +20,7 @@ func (c *connection) cluster(arguments [][]byte) ([]byte, *command.Error) {
 		if refusal := c.checkLevelTravels(); refusal != nil {
 			return nil, refusal
 		}
-		return clusterSlots(s.routes()), nil
+		return clusterSlots(c.routesToTell()), nil
 	case subcommand == "SHARDS" && count == 1:
 		return c.clusterShards(s.routes()), nil
 	case subcommand == "NODES" && count == 1:

@@ -66,6 +66,7 @@ func (c *connection) parseWatch(call *call, words [][]byte) (err *command.Error)
 		return command.WrongArity(watchSyntax.Name)
 	}
 	named := words[1:]
+	c.beginLooseWatch(named)
 	var all, fresh [][]byte
 	for _, w := range c.watchesBeside(named) {
 		all = append(all, w.key)
