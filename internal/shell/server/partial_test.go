@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 const ap = 2
@@ -22,6 +23,8 @@ type outage struct {
 	reach atomic.Pointer[frontier.Reach]
 	// survey answers for the second shard. The first has shown nothing.
 	survey atomic.Pointer[command.Response]
+	// The writes up to 50 arrive once the server has looked at the reach so many more times.
+	arrivesAfter atomic.Int64
 }
 
 func startOutage(t *testing.T, silent bool) *outage {
@@ -32,14 +35,21 @@ func startOutage(t *testing.T, silent bool) *outage {
 		switch r := call.Request; {
 		case !r.IsSurvey():
 			call.Done(command.Response{Reply: resp.AppendInteger(nil, int64(r.Past.Vector[ap])), Past: r.Past})
-		case o.config.Map().ShardOf(r.Key) == 0:
+		case topology.ShardOf(r.Key, 2) == 0:
 			call.Done(command.Response{})
 		default:
 			call.Done(*o.survey.Load())
 		}
 	}
-	o.harness = startWith(t, Config{Backend: backend(serve), Tokens: signer, Reach: o.reach.Load})
+	o.harness = startWith(t, Config{Backend: backend(serve), Tokens: signer, Reach: o.look})
 	return o
+}
+
+func (o *outage) look() *frontier.Reach {
+	if o.arrivesAfter.Add(-1) == 0 {
+		o.hear(50, false)
+	}
+	return o.reach.Load()
 }
 
 func (o *outage) hear(through hlc.Timestamp, silent bool) {
@@ -93,13 +103,7 @@ func TestAPartialCallLeavesOutNoWriteThatIsOnItsWay(t *testing.T) {
 	o.gives("CAUSAL", 101, "PARTIAL HDEL cart hat", "[101 ", 1)
 
 	// The frontier moves as the call first looks at it again.
-	looks, reach := 0, o.config.Reach
-	o.config.Reach = func() *frontier.Reach {
-		if looks++; looks == 4 {
-			o.hear(50, false)
-		}
-		return reach()
-	}
+	o.arrivesAfter.Store(4)
 	o.gives("CAUSAL", 50, "PARTIAL HDEL cart hat", "[50 ", 1)
 }
 
