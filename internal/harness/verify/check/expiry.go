@@ -106,7 +106,8 @@ func (j *judgement) checkStaysGone(shown *write) {
 		}
 		revives := func(w *write) bool {
 			mayRevive := !j.record.Leases || w.effect == schedule
-			return mayRevive && w.possibleBy(read.Return) && !gone.sent().holds(w) && !w.sentAfter(gone)
+			possible := w.possibleBy(read.Return) || j.mayHavePersistedUnawares(w, shown)
+			return mayRevive && possible && !gone.sent().holds(w) && !w.sentAfter(gone)
 		}
 		if !slices.ContainsFunc(read.key.writes, revives) {
 			j.violate(Expiry, func() []*attempt { return append(read.key.writesBy(read), gone, read) },
@@ -114,6 +115,16 @@ func (j *judgement) checkStaysGone(shown *write) {
 			return
 		}
 	}
+}
+
+// mayHavePersistedUnawares reports whether a write is a PERSIST that answered 0, and may have outranked a deadline that it had
+// not heard of. One that follows every deadline answered so because the key was gone, or had been given no TTL since.
+func (j *judgement) mayHavePersistedUnawares(w, shown *write) bool {
+	unheard := func(e *write) bool {
+		return e.dooms() && e.possibleBy(j.read.Return) && !e.precedes(w) && e.Call <= w.answer.Return
+	}
+	return j.record.Rulings && w.Words[0] == "PERSIST" && w.conditionFailed() && w.Call <= j.read.Return &&
+		slices.ContainsFunc(shown.key.writes, unheard)
 }
 
 // writesBy returns the attempts to write the key that were sent before a read ended.

@@ -65,6 +65,7 @@ func New(entry login.Login, addresses []string, clients int, seed uint64) (*Reco
 	prefix := "verify-" + rand.Text()[:6] + ":"
 	r.generator = traffic.New(traffic.Config{Seed: seed, Clients: clients, Nodes: r.nodes, Prefix: prefix, Version: active})
 	r.generator.History().Leases = active >= version.Leases
+	r.generator.History().Rulings = active >= version.Sixth
 	r.seed = seed
 	if active >= version.Transactions {
 		r.ledgers = r.generator.Ledgers()
