@@ -32,6 +32,7 @@ nfpms:
     mtime: "{{ .Env.COMMIT_DATE }}"
     contents:
       - {src: deploy/tidemark.service, dst: /usr/lib/systemd/system/tidemark.service, file_info: {mode: 0644}}
+      - {src: deploy/identity.conf, dst: /usr/share/tidemark/identity.conf, file_info: {mode: 0644}}
     scripts:
       postinstall: deploy/debian/postinst
 

@@ -49,6 +49,11 @@ func (f *clusterFlags) addressArgument(command *cobra.Command, arguments []strin
 	return cobra.MaximumNArgs(1)(command, arguments)
 }
 
+// settings reads the file of --config, or the local cluster's.
+func (f *clusterFlags) settings() (*config.Config, error) {
+	return config.Load(cmp.Or(f.configPath, dev.ConfigPath(f.dir)))
+}
+
 // members returns those that the cluster has, which an old file does not tell.
 func (f *clusterFlags) members(ctx context.Context) ([]admin.Member, error) {
 	listed, err := f.listed(ctx)

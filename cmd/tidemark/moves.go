@@ -1,16 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/admin"
-	"github.com/quayside/tidemark/internal/shell/config"
 )
 
 // moveWork is what one of the commands that move shards does, given the nodes named.
@@ -38,7 +35,11 @@ func newMoveCommand(use, short string, arguments cobra.PositionalArgs, work move
 func newAddCommand() *cobra.Command {
 	return newMoveCommand("add NODE...", "Bring in machines that --config describes, and even out the shards as far as racks allow", cobra.MinimumNArgs(1),
 		func(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error {
-			if err := addNodes(ctx, mover, cluster, names); err != nil {
+			nodes, err := describeNodes(cluster, names)
+			if err == nil {
+				err = mover.Add(ctx, nodes)
+			}
+			if err != nil {
 				return err
 			}
 			return mover.AwaitEven(ctx, names)
@@ -62,31 +63,32 @@ func newRemoveCommand() *cobra.Command {
 func newReplaceCommand() *cobra.Command {
 	return newMoveCommand("replace OLD NEW", "Bring in a machine that --config describes, and remove another, living or dead", cobra.ExactArgs(2),
 		func(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error {
-			if err := addNodes(ctx, mover, cluster, names[1:]); err != nil {
+			nodes, err := describeNodes(cluster, names[1:])
+			if err != nil {
 				return err
 			}
-			return mover.Remove(ctx, names[:1])
+			return mover.Replace(ctx, names[0], nodes[0])
 		})
 }
 
-func addNodes(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error {
+func describeNodes(cluster *clusterFlags, names []string) ([]topology.Node, error) {
 	if cluster.address != "" {
-		return errors.New("give --config, with the new machines in it")
+		return nil, errors.New("give --config, with the new machines in it")
 	}
-	settings, err := config.Load(cmp.Or(cluster.configPath, dev.ConfigPath(cluster.dir)))
+	settings, err := cluster.settings()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var nodes []topology.Node
 	for _, name := range names {
 		node, err := settings.Find(name)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := node.CheckAnnounced(); err != nil {
-			return err
+			return nil, err
 		}
 		nodes = append(nodes, settings.Describe(node))
 	}
-	return mover.Add(ctx, nodes)
+	return nodes, nil
 }

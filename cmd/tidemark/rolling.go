@@ -85,7 +85,8 @@ func restartByScript(script string, output io.Writer) restartFunc {
 		if err != nil {
 			return err
 		}
-		shell := exec.CommandContext(ctx, "sh", "-c", script)
+		// A terminal sends Ctrl-C to the command too, which must not end between stopping a node and starting it.
+		shell := exec.CommandContext(ctx, "sh", "-c", "trap '' INT; "+script)
 		shell.Env = append(os.Environ(), "NODE="+member.Name, "HOST="+host)
 		shell.Stdout = output
 		shell.Stderr = output
@@ -106,7 +107,7 @@ func restartLocally(dir string, reboot bool) restartFunc {
 		if err != nil {
 			return err
 		}
-		// An interruption must not leave the node stopped.
+		// A timeout must not leave the node stopped.
 		ctx = context.WithoutCancel(ctx)
 		for _, verb := range verbs {
 			if err := local.Fault(ctx, verb, member.Name); err != nil {

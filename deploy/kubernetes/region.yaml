@@ -66,15 +66,22 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            # This is how a node that has moved is told from one that has restarted, so it must name the computer.
-            - name: TIDEMARK_HOST_ID
+            - name: NODE_NAME
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # This is how a node that has moved is told from one that has restarted, so it must name the computer.
+            # A computer's name is unique only within one Kubernetes cluster.
+            - name: TIDEMARK_HOST_ID
+              value: us/$(NODE_NAME)
+            # Keep this equal to the request below. A limit on CPU would tell the node as much, but would also pause it.
+            - name: GOMAXPROCS
+              value: "4"
           ports:
             - {name: client, containerPort: 7000}
             - {name: peer, containerPort: 7100}
             - {name: admin, containerPort: 7200}
           resources:
             requests: {cpu: "4", memory: 4Gi}
+            limits: {memory: 4Gi} # the node sizes its caches by this, and otherwise by the whole computer
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

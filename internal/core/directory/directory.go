@@ -52,6 +52,8 @@ type Node interface {
 	Placed() []topology.ShardID
 	// PlacedBy returns the latest version by which a log here has been placed, if that is later than the map says, or zero.
 	PlacedBy() uint64
+	// Running reports whether every log here has caught up with a leader.
+	Running() bool
 	// Follow acts on the map, which has just changed, and then calls done, from any lane.
 	Follow(done func())
 }

@@ -33,7 +33,9 @@ type report struct {
 	// misjudged lists the nodes of its region that the map wrongly calls dead, or alive.
 	misjudged []topology.NodeID
 	// rival, unless zero, is a version of another history, which the map must be numbered past.
-	rival   uint64
+	rival uint64
+	// running means that each of the node's logs has a leader. It is said only while a removal is due, and so from version 6.
+	running bool
 	heardAt time.Duration
 }
 
@@ -53,13 +55,14 @@ func (d *Directory) report() {
 		own.rival = d.node.PlacedBy()
 	}
 	own.placed = d.node.Placed()
+	own.running = len(dueForRemoval(d.layout, d.layout.Nodes[self].Region)) > 0 && d.node.Running()
 	for _, id := range d.layout.NodesIn(d.layout.Nodes[self].Region) {
 		silent := min(d.Peers.WaitedFor(id), d.Clock.Since(d.Peers.MetAt(id))) > d.patienceWith(id)
 		if dead := d.layout.Nodes[id].Dead; dead && d.Peers.Alive(id) || !dead && silent {
 			own.misjudged = append(own.misjudged, id)
 		}
 	}
-	if len(own.placed) == 0 && len(own.misjudged) == 0 && own.rival == 0 || d.layout.Nodes[self].State == topology.Removed {
+	if len(own.placed) == 0 && len(own.misjudged) == 0 && own.rival == 0 && !own.running || d.layout.Nodes[self].State == topology.Removed {
 		return
 	}
 	var w wire.Writer
@@ -67,6 +70,9 @@ func (d *Directory) report() {
 	topology.EncodeIDs(&w, own.placed)
 	topology.EncodeIDs(&w, own.misjudged)
 	w.Uint(own.rival)
+	if own.running {
+		w.Bool(true)
+	}
 	for _, holder := range d.layout.Holders(Shard) {
 		if holder == self {
 			d.hear(self, own)
@@ -80,14 +86,17 @@ func (d *Directory) report() {
 // replicas move without waiting for the moves under way. Those may be waiting for it, since no vote moves beside its vacant slot.
 func (d *Directory) patienceWith(id topology.NodeID) time.Duration {
 	const whileDraining = 15 * time.Second
-	if d.layout.Nodes[id].State == topology.Draining && len(d.layout.Held(id)) > 0 {
+	if d.layout.Nodes[id].State.Drains() && len(d.layout.Held(id)) > 0 {
 		return min(d.deadAfter(), whileDraining)
 	}
 	return d.deadAfter()
 }
 
 func decodeReport(r *wire.Reader) report {
-	return report{version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), misjudged: topology.DecodeIDs[topology.NodeID](r), rival: r.Uint()}
+	return report{
+		version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), misjudged: topology.DecodeIDs[topology.NodeID](r),
+		rival: r.Uint(), running: r.More() && r.Bool(),
+	}
 }
 
 func (d *Directory) hear(from topology.NodeID, theirs report) {
@@ -167,8 +176,9 @@ func (d *Directory) plan(register Register) {
 	}
 	p.offering = true
 	d.Change(func(next *topology.Map) error {
+		removed := d.finishRemovals(next)
 		judged, finished := d.judgeNodes(next), d.finishMoves(next)
-		if placement.ImproveBy(next, d.DownloadsAtOnce) || judged || finished {
+		if placement.ImproveBy(next, d.DownloadsAtOnce) || removed || judged || finished {
 			return nil
 		}
 		p.settled = d.layout.Version
@@ -191,7 +201,7 @@ func (d *Directory) judgeNodes(next *topology.Map) (changed bool) {
 		living := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool { return next.Nodes[id].Dead })
 		// Machines that are being replaced, and are silent here too, have no say. Their successors could never outvote them.
 		voters := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool {
-			return next.Nodes[id].State == topology.Draining && d.Peers.WaitedFor(id) > d.patienceWith(id)
+			return next.Nodes[id].State.Drains() && d.Peers.WaitedFor(id) > d.patienceWith(id)
 		})
 		for _, id := range members {
 			// One that has returned is a witness for itself.

@@ -83,6 +83,8 @@ func (h holdings) Placed() []topology.ShardID { return h.allPlaced().shards }
 
 func (h holdings) PlacedBy() uint64 { return h.allPlaced().by }
 
+func (h holdings) Running() bool { return !h.allPlaced().stalled }
+
 // allPlaced leaves out what a lane has said of an earlier map, by which a shard may have made another move.
 func (h holdings) allPlaced() placed {
 	all := h.placement()
@@ -92,6 +94,7 @@ func (h holdings) allPlaced() placed {
 			all.shards = append(all.shards, theirs.shards...)
 			all.by = max(all.by, theirs.by)
 		}
+		all.stalled = all.stalled || other != h.Node && (theirs.stalled || theirs.mapVersion != all.mapVersion)
 	}
 	slices.Sort(all.shards)
 	return all
@@ -105,6 +108,7 @@ func (n *Node) placement() placed {
 		}
 		for _, log := range held.Logs() {
 			own.by = max(own.by, log.PlacedBy())
+			own.stalled = own.stalled || !log.CaughtUp() || log.Leader() == topology.Nobody
 		}
 	}
 	return own

@@ -35,6 +35,8 @@ type placed struct {
 	mapVersion uint64
 	shards     []topology.ShardID
 	by         uint64
+	// stalled means that some log lacks a leader, or has not caught up.
+	stalled bool
 }
 
 func (p *pulse) due() time.Duration { return time.Duration(p.dueAt.Load()) }

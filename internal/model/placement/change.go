@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // Change edits a copy of the map, or says why it may not. Making one twice does no harm.
@@ -36,7 +37,7 @@ func Add(added topology.Node) Change {
 	}
 }
 
-// Drain has a node's replicas moved to others.
+// Drain has a node's replicas moved to others. One that was dismissed then stays a member.
 func Drain(name string) Change {
 	return onNode(name, func(layout *topology.Map, id topology.NodeID) error {
 		node, others := &layout.Nodes[id], 0
@@ -46,7 +47,9 @@ func Drain(name string) Change {
 			}
 		}
 		switch {
-		case node.State != topology.Active:
+		case node.State == topology.Removed:
+		case node.State.Drains():
+			node.State = topology.Draining
 		case len(layout.Shards[0].Rosters[node.Region]) < topology.CopiesPerRegion:
 			return fmt.Errorf("%s was founded with fewer than %d nodes, so its shards cannot move; restore a backup into a larger cluster", layout.Regions[node.Region], topology.CopiesPerRegion)
 		case others < topology.CopiesPerRegion:
@@ -55,6 +58,20 @@ func Drain(name string) Change {
 			node.State = topology.Draining
 		}
 		return nil
+	})
+}
+
+// Dismiss is Drain, after which the cluster removes the node by itself.
+func Dismiss(name string) Change {
+	return onNode(name, func(layout *topology.Map, id topology.NodeID) error {
+		if layout.Gate.Active < version.Sixth {
+			return errors.New("a removal cannot be left to the cluster until version 6 is active")
+		}
+		err := Drain(name)(layout)
+		if node := &layout.Nodes[id]; node.State.Drains() {
+			node.State = topology.Dismissed
+		}
+		return err
 	})
 }
 

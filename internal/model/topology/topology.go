@@ -27,12 +27,17 @@ const Nobody = NodeID(0xffff)
 // State is what the operator wants of a node.
 type State string
 
-// A node that is Draining or Removed is given nothing to hold.
+// A node that is not Active is given nothing to hold.
 const (
 	Active   State = ""
 	Draining State = "draining"
-	Removed  State = "removed"
+	// Dismissed is Draining, and then to be Removed. It is used from version 6.
+	Dismissed State = "dismissed"
+	Removed   State = "removed"
 )
+
+// Drains reports whether a node is a member that is to hold nothing.
+func (s State) Drains() bool { return s == Draining || s == Dismissed }
 
 // Node describes one machine.
 type Node struct {

@@ -66,7 +66,8 @@ type erasing struct {
 	// mapVersion is the one under which they were. A shard that moves could bring a node that is done what another had yet to erase.
 	mapVersion uint64
 	orders     map[string]ErasureOrder
-	setAside   []string
+	// struck and damaged name the folders of each kind that the nodes have set aside.
+	struck, damaged []string
 }
 
 // step gives the orders that are needed, and returns the nodes that are not done, by what they wait for.
@@ -80,7 +81,7 @@ func (e *erasing) step(ctx context.Context, answers []Answer) (waiting map[strin
 			clear(e.orders)
 		}
 	}
-	waiting, e.setAside = map[string][]string{}, nil
+	waiting, e.struck, e.damaged = map[string][]string{}, nil, nil
 	for _, answer := range answers {
 		obstacle, err := e.obstacleOf(ctx, answer)
 		if err != nil {
@@ -112,8 +113,11 @@ func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error)
 		}
 		return "a round to begin", nil
 	case report.Erasure.Ended >= order.Round:
-		for _, folder := range slices.Concat(report.SetAside, report.Damaged) {
-			e.setAside = append(e.setAside, answer.Name+" has "+folder)
+		for _, folder := range report.SetAside {
+			e.struck = append(e.struck, answer.Name+" has "+folder)
+		}
+		for _, folder := range report.Damaged {
+			e.damaged = append(e.damaged, answer.Name+" has "+folder)
 		}
 		return "", nil
 	case report.Erasure.WaitsFor == "":
@@ -123,11 +127,19 @@ func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error)
 }
 
 func (e *erasing) checkSetAside() error {
-	if len(e.setAside) == 0 {
+	var advice []string
+	if len(e.struck) > 0 {
+		advice = append(advice, strings.Join(e.struck, ", ")+"; check each with `tidemark compare`, and then delete it")
+	}
+	if len(e.damaged) > 0 {
+		advice = append(advice, strings.Join(e.damaged, ", ")+"; that is only a part of a copy, which no tool can read, "+
+			"so delete it, unless you have used `tidemark strike` or `tidemark trust-disks` since it was made, or writes are missing")
+	}
+	if len(advice) == 0 {
 		return nil
 	}
 	return errors.New("every node's stores are erased, but a node never changes a copy that it has set aside, and " +
-		strings.Join(e.setAside, ", ") + "; check each with `tidemark compare`, and then delete it")
+		strings.Join(advice, ". Also, "))
 }
 
 func describeWaiting(waiting map[string][]string) string {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
+	"syscall"
 )
 
 // RotateTokenKey has a new key sign tokens, while those of the old keys stay good. No node signs
@@ -32,7 +34,8 @@ func (m *Mover) RotateTokenKey(ctx context.Context) error {
 }
 
 // RetireTokenKeys has the tokens of all keys before the one that signs refused.
-func (m *Mover) RetireTokenKeys(ctx context.Context) error {
+// Unless it is forced, it does so only if no member can still be signing with one of them.
+func (m *Mover) RetireTokenKeys(ctx context.Context, force bool) error {
 	if err := m.refresh(ctx); err != nil {
 		return err
 	}
@@ -40,6 +43,10 @@ func (m *Mover) RetireTokenKeys(ctx context.Context) error {
 	// A rotation may have been interrupted, and left a node signing with a key that is about to go.
 	if err := m.spread(ctx, func() bool { return true }); err != nil {
 		return fmt.Errorf("nothing was retired: %w", err)
+	}
+	if unheard := mayBeServing(Survey(ctx, MembersOf(m.layout))); len(unheard) > 0 && !force {
+		return fmt.Errorf("nothing was retired, since %s may be cut off and still signing with an old key, whose newest tokens would "+
+			"then get BADTOKEN; wait for them, remove any that is dead, or give --force", strings.Join(unheard, ", "))
 	}
 	if _, err := m.change(ctx, "TOKEN-KEY", "RETIRE", strconv.FormatUint(signing, 10)); err != nil {
 		return err
@@ -53,4 +60,14 @@ func (m *Mover) RetireTokenKeys(ctx context.Context) error {
 	}
 	fmt.Fprintf(m.Progress, "Tokens of keys before %d are refused.\n", signing)
 	return nil
+}
+
+// mayBeServing names the members that gave no report, but for those whose machines say that no node is running.
+func mayBeServing(answers []Answer) (names []string) {
+	for _, answer := range answers {
+		if answer.Report == nil && !strings.Contains(answer.Error, syscall.ECONNREFUSED.Error()) {
+			names = append(names, answer.Name)
+		}
+	}
+	return names
 }

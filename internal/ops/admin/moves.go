@@ -15,6 +15,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 const (
@@ -97,35 +98,78 @@ func isVerdict(err error) bool {
 		strings.HasPrefix(text, "ERR ") && !passing(directory.ErrElsewhere) && !passing(directory.ErrContended)
 }
 
-// Add brings in machines, which may be started before or after.
-func (m *Mover) Add(ctx context.Context, nodes []topology.Node) error {
-	var newcomers []Member
-	for _, node := range nodes {
-		newcomers = append(newcomers, Member{Name: node.Name, Address: node.ClientAddress})
+// order is a change of the map, and the words that ask for it.
+type order struct {
+	change         placement.Change
+	verb, argument string
+	// news, unless empty, is told once it has been taken.
+	news string
+}
+
+// give has the orders taken, or none of them if the map would refuse any. An interruption does not come between two.
+func (m *Mover) give(ctx context.Context, orders []order) error {
+	if err := m.refresh(ctx); err != nil {
+		return err
 	}
-	if err := checkNoClone(Survey(ctx, newcomers)); err != nil {
-		return fmt.Errorf("nothing was changed; %w", err)
+	trial := m.layout.Clone()
+	for _, each := range orders {
+		if err := each.change(trial); err != nil {
+			return fmt.Errorf("nothing was changed; %w", err)
+		}
 	}
-	for _, node := range nodes {
-		described, err := json.Marshal(node)
-		if err != nil {
+	for index, each := range orders {
+		_, err := m.change(context.WithoutCancel(ctx), each.verb, each.argument)
+		if err != nil && index > 0 {
+			return fmt.Errorf("the cluster has taken the orders for the first %d of these machines, but not for the next: %w", index, err)
+		} else if err != nil {
 			return err
 		}
-		if _, err := m.change(ctx, "ADD", string(described)); err != nil {
-			return err
-		}
-		fmt.Fprintf(m.Progress, "%s is a member.\n", node.Name)
+		fmt.Fprint(m.Progress, each.news)
 	}
 	return nil
 }
 
+func ordersFor(names []string, verb string, change func(name string) placement.Change) (orders []order) {
+	for _, name := range names {
+		orders = append(orders, order{change: change(name), verb: verb, argument: name})
+	}
+	return orders
+}
+
+func additions(ctx context.Context, nodes []topology.Node) (orders []order, _ error) {
+	var newcomers []Member
+	for _, node := range nodes {
+		described, err := json.Marshal(node)
+		if err != nil {
+			return nil, err
+		}
+		newcomers = append(newcomers, Member{Name: node.Name, Address: node.ClientAddress})
+		orders = append(orders, order{placement.Add(node), "ADD", string(described), node.Name + " is a member.\n"})
+	}
+	if err := checkNoClone(Survey(ctx, newcomers)); err != nil {
+		return nil, fmt.Errorf("nothing was changed; %w", err)
+	}
+	return orders, nil
+}
+
+// Add brings in machines, which may be started before or after.
+func (m *Mover) Add(ctx context.Context, nodes []topology.Node) error {
+	orders, err := additions(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	return m.give(ctx, orders)
+}
+
 // Drain returns when the named machines hold nothing, or fails if one of them is taken back before then.
 func (m *Mover) Drain(ctx context.Context, names []string) error {
-	for _, name := range names {
-		if _, err := m.change(ctx, "DRAIN", name); err != nil {
-			return err
-		}
+	if err := m.give(ctx, ordersFor(names, "DRAIN", placement.Drain)); err != nil {
+		return err
 	}
+	return m.awaitDrained(ctx, names)
+}
+
+func (m *Mover) awaitDrained(ctx context.Context, names []string) error {
 	// The first maps may be from just before the change. One that has a machine active shows that it
 	// was taken back only if an earlier one had it draining, or once the change has had time to spread.
 	seenDraining, spreadBy := map[string]bool{}, time.Now().Add(changePatience)
@@ -143,9 +187,42 @@ func (m *Mover) Drain(ctx context.Context, names []string) error {
 	})
 }
 
+// Replace brings in one machine and removes another. If they have one name, the new machine simply takes the old one's place.
+func (m *Mover) Replace(ctx context.Context, old string, successor topology.Node) error {
+	orders, err := additions(ctx, []topology.Node{successor})
+	if err != nil {
+		return err
+	}
+	if old != successor.Name {
+		return m.removeAfter(ctx, orders, []string{old})
+	}
+	if err := m.give(ctx, orders); err != nil {
+		return err
+	}
+	return m.AwaitEven(ctx, []string{old})
+}
+
 // Remove drains machines and takes them out of the cluster.
 func (m *Mover) Remove(ctx context.Context, names []string) error {
-	if err := m.Drain(ctx, names); err != nil {
+	return m.removeAfter(ctx, nil, names)
+}
+
+// removeAfter has the map record that the machines are to go, so that the cluster removes them even if this is interrupted.
+// It still orders the removal itself, since the cluster does that only while all of a region's logs run.
+func (m *Mover) removeAfter(ctx context.Context, first []order, names []string) error {
+	if err := m.refresh(ctx); err != nil {
+		return err
+	}
+	orders, recorded := ordersFor(names, "DISMISS", placement.Dismiss), m.layout.Gate.Active >= version.Sixth
+	if !recorded {
+		orders = ordersFor(names, "DRAIN", placement.Drain)
+	}
+	if err := m.give(ctx, slices.Concat(first, orders)); err != nil {
+		return err
+	}
+	if err := m.awaitDrained(ctx, names); err != nil && !recorded {
+		return fmt.Errorf("%w\nUntil version 6 is active the cluster only drains a machine, so run this again to remove it", err)
+	} else if err != nil {
 		return err
 	}
 	if err := checkNotAwaited(Survey(ctx, MembersOf(m.layout)), names); err != nil {

@@ -14,27 +14,6 @@ import (
 
 const policyPollInterval = 200 * time.Millisecond
 
-// Reload has every member read its certificates, users and strong-only prefixes again.
-func Reload(ctx context.Context, members []Member) error {
-	return withEach(members, func(index int) error {
-		return reload(ctx, members[index].Address)
-	})
-}
-
-// reload gives a node whose certificate has expired the time to find the new one by itself.
-func reload(ctx context.Context, address string) error {
-	const patience = 2 * time.Second
-	for began := time.Now(); ; time.Sleep(policyPollInterval) {
-		_, err := Call(ctx, address, "TIDEMARK", "RELOAD")
-		if !distrusted(err) {
-			return err
-		}
-		if time.Since(began) > patience {
-			return fmt.Errorf("%w; %s", err, distrustRemedy)
-		}
-	}
-}
-
 // AwaitStrongOnly returns the cluster's strong-only prefixes once they are in
 // force: no weaker write to their keys can take effect anywhere again. If ctx
 // ends first, it says what is in the way. It needs every member to answer.

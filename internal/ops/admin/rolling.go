@@ -125,8 +125,12 @@ func howToResume(left []string) string {
 	return "To resume, run this again with --from " + left[0]
 }
 
+// restart goes on through an interruption, which could otherwise leave the node stopped.
 func (r *RollingRestart) restart(ctx context.Context, member Member) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	if ctx.Err() != nil {
+		return errors.New("interrupted")
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.Timeout)
 	defer cancel()
 	return r.Restart(ctx, member)
 }

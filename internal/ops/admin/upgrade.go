@@ -37,6 +37,9 @@ func (m *Mover) Upgrade(ctx context.Context, to version.Number, check func(activ
 		return err
 	}
 	if max(m.layout.Gate.Active, version.Oldest) >= to {
+		if err := m.spreadVersion(ctx, m.layout.Gate.Active); err != nil {
+			return err
+		}
 		fmt.Fprintf(m.Progress, "Version %d is active already.\n", max(m.layout.Gate.Active, version.Oldest))
 		return nil
 	}
@@ -50,10 +53,17 @@ func (m *Mover) Upgrade(ctx context.Context, to version.Number, check func(activ
 	if err := m.takeStep(ctx, UpgradeStep{To: to, Activate: true}, changePatience); err != nil {
 		return fmt.Errorf("version %d is not active yet; look at `tidemark status`, and run this again: %w", to, err)
 	}
-	if err := m.spread(ctx, func() bool { return m.layout.Gate.Active >= to }); err != nil {
-		return fmt.Errorf("version %d is active, but has yet to reach every node: %w", to, err)
+	if err := m.spreadVersion(ctx, to); err != nil {
+		return err
 	}
 	fmt.Fprintf(m.Progress, "Version %d is active.\n", to)
+	return nil
+}
+
+func (m *Mover) spreadVersion(ctx context.Context, active version.Number) error {
+	if err := m.spread(ctx, func() bool { return m.layout.Gate.Active >= active }); err != nil {
+		return fmt.Errorf("version %d is active, but has yet to reach every node: %w", active, err)
+	}
 	return nil
 }
 

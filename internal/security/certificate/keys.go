@@ -14,6 +14,7 @@ type Keys struct {
 	trusted *x509.CertPool
 	revoked revocations
 	expiry  Expiry
+	digests Digests
 }
 
 // Load reads a holder's keys, and fails unless its peers would accept them.
@@ -28,13 +29,16 @@ func Load(folder string, holder Holder) (*Keys, error) {
 	}
 	path := holder.path(folder)
 	own, err := readKeyPair(path)
-	keys := &Keys{own: own, trusted: poolOf(authorities), revoked: revoked}
+	keys := &Keys{own: own, trusted: poolOf(authorities), revoked: revoked, digests: Digests{}}
 	if err == nil {
 		err = keys.verify([]*x509.Certificate{own.Leaf}, holder)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be used; `tidemark certs` makes it: %w", path, err)
 	}
+	keys.digests.addAuthorities(authorities)
+	keys.digests.addRevocations(revoked)
+	keys.digests.addOwn(holder, own.Leaf)
 	// Clients may need the further certificates in the holder's own file.
 	for _, encoded := range own.Certificate[1:] {
 		further, err := x509.ParseCertificate(encoded)
@@ -80,6 +84,19 @@ func clientSettings(trusted *x509.CertPool, revoked revocations) *tls.Config {
 
 // Revocations counts the revocations that these keys know of.
 func (k *Keys) Revocations() uint64 { return k.revoked.total() }
+
+// CheckFollows fails if these keys lack a revocation that earlier ones have. None is ever taken back, so a file is then old or missing.
+func (k *Keys) CheckFollows(earlier *Keys) error {
+	lacking := k.revoked.Operator < earlier.revoked.Operator
+	for name, count := range earlier.revoked.Nodes {
+		lacking = lacking || k.revoked.Nodes[name] < count
+	}
+	if lacking {
+		return fmt.Errorf("%s is missing or old, and would make a revoked certificate good again; copy it from where `tidemark certs` runs",
+			revocationsFile)
+	}
+	return nil
+}
 
 // Expiry says when the holder's certificate, or an authority above it, runs out.
 func (k *Keys) Expiry() Expiry { return k.expiry }

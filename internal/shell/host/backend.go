@@ -83,7 +83,10 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	case is("SIZES", 1):
 		return h.sizes()
 	case is("RELOAD", 1):
-		return "OK", h.reload()
+		_, err := h.reload()
+		return "OK", err
+	case is("RELOAD", 2) && strings.EqualFold(words[1], "DIGESTS"):
+		return h.reloadAndTell()
 	case is("CHECK-RESTART", 1):
 		return h.checkRestart(ctx)
 	case h.removal.removed.Load():
@@ -104,7 +107,7 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.trustDisks(words[1], true)
 	case is("MAP", 1):
 		return encode(h.layout.Load())
-	case is("ADD", 2), is("DRAIN", 2), is("REMOVE", 2):
+	case is("ADD", 2), is("DRAIN", 2), is("DISMISS", 2), is("REMOVE", 2):
 		return h.changeMap(ctx, words[0], words[1])
 	case is("RELEASE", 3):
 		return h.release(ctx, words[1], words[2])
@@ -123,9 +126,9 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
 		return h.backups.Run(ctx, words[1:])
 	}
-	return "", fmt.Errorf("TIDEMARK supports STATUS, TOP, SIZES, NODES, MAP, RELOAD, FENCE, ERASE, TOKEN-KEY, UPGRADE, " +
+	return "", fmt.Errorf("TIDEMARK supports STATUS, TOP, SIZES, NODES, MAP, RELOAD [DIGESTS], FENCE, ERASE, TOKEN-KEY, UPGRADE, " +
 		"CHECK-RESTART, TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | EARLIER-DISKS | REPLACED-BY <host>], " +
-		"FEED ADD or REMOVE <prefix>, RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
+		"FEED ADD or REMOVE <prefix>, RELEASE <shard> <region>, and ADD, DRAIN, DISMISS or REMOVE <node>")
 }
 
 func (h *host) strike(name string, poweredOff bool) (string, error) {

@@ -5,19 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/shell/config"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 )
 
 // Check fails if this program could not take the place of a node's process. It changes nothing, and
-// neither takes the folder's lock nor opens the ports, so the node may be running.
+// takes neither the folder's lock nor the node's present ports, so the node may be running.
 func Check(ctx context.Context, options Options) error {
 	addresses, err := options.Config.Find(options.Name)
 	if err != nil {
@@ -30,10 +33,38 @@ func Check(ctx context.Context, options Options) error {
 	if err := h.resolveAddresses(ctx); err != nil {
 		return err
 	}
-	if err := h.checkExposure(ctx); err != nil {
+	if err := cmp.Or(h.checkExposure(ctx), h.checkListening()); err != nil {
 		return err
 	}
 	return cmp.Or(h.checkFolder(h.Folder), h.checkFolder(h.inStores("")))
+}
+
+// heldPortsVariable lists the ports of the node that runs a check. It is no flag, since an earlier release would refuse that.
+const heldPortsVariable = "TIDEMARK_HELD_PORTS"
+
+func portOf(address string) string {
+	_, port, _ := net.SplitHostPort(address)
+	return port
+}
+
+// checkListening tries each address. Where the port may be the running node's own, it tries only the host.
+func (h *host) checkListening() error {
+	held, known := os.LookupEnv(heldPortsVariable)
+	for _, each := range [][2]string{{"clients", h.bound.Client}, {"peers", h.bound.Peer}, {"operators", h.bound.Admin}} {
+		whom, address := each[0], each[1]
+		if address == "" {
+			continue
+		}
+		if !known || slices.Contains(strings.Fields(held), portOf(address)) {
+			address = net.JoinHostPort(config.HostOf(address), "0")
+		}
+		listener, err := listen(whom, address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+	}
+	return nil
 }
 
 // checkFolder goes by an identity file, whose format stands for that of the whole data folder.
@@ -68,6 +99,8 @@ func (h *host) checkRestart(ctx context.Context) (string, error) {
 	// Every later release must keep these flags. Unlike os.Executable, os.Args follows a link that has been moved.
 	check := exec.CommandContext(ctx, os.Args[0], "node", "--check", "--log-level=error", "--config="+h.Config.Path,
 		"--name="+h.Name, "--data="+h.Folder, fmt.Sprint("--insecure=", h.Insecure))
+	held := []string{portOf(h.bound.Client), portOf(h.bound.Peer), portOf(h.bound.Admin)}
+	check.Env = append(os.Environ(), heldPortsVariable+"="+strings.Join(held, " "))
 	output, err := check.CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("%s would not start (%w): %.1000s", os.Args[0], err, strings.Join(strings.Fields(string(output)), " "))

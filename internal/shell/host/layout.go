@@ -34,6 +34,8 @@ func (h *host) followMap(agreed *topology.Map) {
 func (h *host) changeMap(ctx context.Context, verb, argument string) (string, error) {
 	change := placement.Drain(argument)
 	switch strings.ToUpper(verb) {
+	case "DISMISS":
+		change = placement.Dismiss(argument)
 	case "REMOVE":
 		change = placement.Remove(argument)
 	case "ADD":

@@ -108,7 +108,7 @@ func readSecurity(settings *config.Config, name string) (keys *certificate.Keys,
 }
 
 // reload reads the certificates, users and strong-only prefixes again. It takes all of them or none.
-func (h *host) reload() (err error) {
+func (h *host) reload() (loaded admin.Files, err error) {
 	h.reloading.Lock()
 	defer h.reloading.Unlock()
 	defer func() {
@@ -118,25 +118,37 @@ func (h *host) reload() (err error) {
 	}()
 	settings, err := config.Load(h.Config.Path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if missingProtection(settings) != missingProtection(h.Config) {
-		return errors.New("turning certificates or users on or off takes a restart")
+		return nil, errors.New("turning certificates or users on or off takes a restart")
 	}
 	keys, policy, err := readSecurity(settings, h.Name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if h.guard.Policy().Users.HasAdmin() && !policy.Users.HasAdmin() {
-		return errors.New("the users file has no admin, so nobody could reload again; was it copied whole? Add one with `tidemark user add --admin`")
+		return nil, errors.New("the users file has no admin, so nobody could reload again; was it copied whole? Add one with `tidemark user add --admin`")
 	}
 	if keys != nil {
+		if err := keys.CheckFollows(h.keyring.Keys()); err != nil {
+			return nil, err
+		}
 		h.keyring.Replace(keys)
 		h.Logger.Info("took new certificates", "revocations", keys.Revocations())
 	}
 	h.guard.Enforce(policy)
 	h.Logger.Info("reloaded", "users", len(policy.Users), "strong_only", policy.StrongOnly, "certificate_expires", h.certificateExpiry().At)
-	return nil
+	return admin.FilesOf(policy, keys), nil
+}
+
+// reloadAndTell answers TIDEMARK RELOAD DIGESTS. It is one command, since the caller's login may not outlast the reload.
+func (h *host) reloadAndTell() (string, error) {
+	loaded, err := h.reload()
+	if err != nil {
+		return "", err
+	}
+	return encode(loaded)
 }
 
 // reloadOnHangup makes SIGHUP reload, for the rest of the process's life.
@@ -145,7 +157,7 @@ func (h *host) reloadOnHangup() {
 	signal.Notify(hangups, syscall.SIGHUP)
 	go func() {
 		for range hangups {
-			_ = h.reload() // it logs its own failure
+			_, _ = h.reload() // it logs its own failure
 		}
 	}()
 }
@@ -179,7 +191,7 @@ func (h *host) takeCertificates() (taken bool) {
 	h.reloading.Lock()
 	defer h.reloading.Unlock()
 	keys, err := certificate.Load(h.Config.Locate(h.Config.Certificates), certificate.Node(h.Name))
-	if err != nil || time.Now().After(keys.Expiry().At) {
+	if err != nil || time.Now().After(keys.Expiry().At) || keys.CheckFollows(h.keyring.Keys()) != nil {
 		return false
 	}
 	h.keyring.Replace(keys)

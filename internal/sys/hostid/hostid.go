@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"os"
+	"path/filepath"
 )
 
 // Variable names the environment variable that overrides what the system says. Containers need it,
@@ -23,7 +24,7 @@ type Host struct {
 func Local() Host {
 	identity := []byte(os.Getenv(Variable))
 	if len(identity) == 0 {
-		identity = read("/etc/machine-id", "/sys/class/dmi/id/product_uuid")
+		identity = append(read("/etc/machine-id"), hardwareID("/sys/class/dmi/id/product_uuid")...)
 	}
 	return Host{ID: digest(identity), Boot: digest(read("/proc/sys/kernel/random/boot_id"))}
 }
@@ -31,13 +32,19 @@ func Local() Host {
 // IsCloneOf reports whether two running computers have one identity.
 func (h Host) IsCloneOf(other Host) bool { return h.ID == other.ID && h.Boot != other.Boot }
 
-// read joins those of the files that exist and may be read.
-func read(paths ...string) (joined []byte) {
-	for _, path := range paths {
-		content, _ := os.ReadFile(path)
-		joined = append(joined, content...)
+// hardwareID reads the DMI UUID. Only root may, so for any other user it is the copy that systemd passes, if it does.
+func hardwareID(path string) []byte {
+	own := read(path)
+	if credentials := os.Getenv("CREDENTIALS_DIRECTORY"); len(own) == 0 && credentials != "" {
+		return read(filepath.Join(credentials, "product_uuid"))
 	}
-	return joined
+	return own
+}
+
+// read returns nothing unless the file exists and may be read.
+func read(path string) []byte {
+	content, _ := os.ReadFile(path)
+	return content
 }
 
 func digest(content []byte) uint64 {

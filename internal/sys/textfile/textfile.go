@@ -43,5 +43,15 @@ func ReadLoosely(path string) ([]byte, error) {
 	if err != nil || bytes.IndexByte(text, 0) >= 0 {
 		return nil, fmt.Errorf("%s is binary, or is UTF-16 with no byte order mark; save it as UTF-8 text", path)
 	}
-	return text, nil
+	return endLines(text), nil
+}
+
+// endLines puts a line feed in place of each carriage return that has none after it.
+func endLines(text []byte) []byte {
+	for at := range text {
+		if text[at] == '\r' && !bytes.HasPrefix(text[at+1:], []byte("\n")) {
+			text[at] = '\n'
+		}
+	}
+	return text
 }

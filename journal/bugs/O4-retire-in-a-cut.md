@@ -1,0 +1,18 @@
+# O4: A key was retired while a region still signed with it
+
+**Found by** an independent test of the operator's tools, on real processes.
+
+**How it showed.** `token-key rotate` and `retire` both succeeded while `ap` was cut off. After the heal, tokens that `ap` had issued after both commands got `BADTOKEN`.
+And during the cut, an eventual read in `ap` got `BEHIND` for a token of the new key.
+
+**Cause.** `retire` made sure that no node still signed with the old key, but passed over those that were silent. A node also checked every token, even for a read that does not wait for it.
+
+**Fix.** `retire` changes nothing while a member gives no answer, unless its machine refuses the connection, and so runs no node. `--force` overrides that, for a key that is being misused.
+An eventual read goes on without a token whose key the node lacks, and hands it back as the reply's second token.
+
+**What is left.** A region that is stopped through both commands, and then starts inside a cut, signs with the old key until the heal.
+A node that lacks the new key still answers `BEHIND` to a causal request or a write, even with `PARTIAL`, since it cannot tell what the token names. It does so too for a read with several such tokens.
+
+**Tests.** `TestNoKeyIsRetiredWhileANodeMayStillSignWithIt` and `TestAnEventualReadHandsBackATokenWhoseKeyTheNodeLacks`.
+
+**Cost.** A machine that is powered off must be removed before `retire`, or passed over with `--force`.
