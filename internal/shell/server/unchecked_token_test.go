@@ -5,18 +5,23 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/token"
 )
 
-func TestAnEventualReadHandsBackATokenWhoseKeyTheNodeLacks(t *testing.T) {
+func tokenOfTheNextKey(t *testing.T) string {
 	keys := topology.FirstTokenKeys(topology.TokenSecret{1})
 	if err := cmp.Or(keys.Add(topology.TokenSecret{2}), keys.Use(keys.Newest())); err != nil {
 		t.Fatal(err)
 	}
-	newer := string(token.NewSigner("test", keys).Append(nil, command.Past{Vector: hlc.Vector{ap: 7}}))
+	return string(token.NewSigner("test", keys).Append(nil, command.Past{Vector: hlc.Vector{ap: 7}}))
+}
+
+func TestAnEventualReadHandsBackATokenWhoseKeyTheNodeLacks(t *testing.T) {
+	newer := tokenOfTheNextKey(t)
 	client := startOutage(t, true).dial()
 	for tokens, want := range map[string]string{newer: "[0 ", newer + "," + tokenOfAP(5): "[5 "} {
 		client.send("EVENTUAL " + tokens + " GET k")
@@ -29,5 +34,14 @@ func TestAnEventualReadHandsBackATokenWhoseKeyTheNodeLacks(t *testing.T) {
 		if got := client.read(); !strings.Contains(got, "BEHIND") {
 			t.Errorf("%s gave %s", request, got)
 		}
+	}
+}
+
+func TestAPartialCallGoesOnWithATokenWhoseKeyTheNodeLacks(t *testing.T) {
+	known.Bug(t, "O4", "does not yet have the key")
+	client := startOutage(t, true).dial()
+	client.send("CAUSAL " + tokenOfTheNextKey(t) + " TIMEOUT 30000 PARTIAL GET k")
+	if got := client.read(); !strings.HasPrefix(got, "[") {
+		t.Errorf("got %s", got)
 	}
 }
