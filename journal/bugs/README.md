@@ -497,3 +497,9 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [G2: A purge could wait for ever beside merges, and the scrub missed a deleted file](G2-purge-waited-and-scrub-missed.md)
 - [U7: ioredis committed a transaction without its `WATCH` (partly open)](U7-ioredis-lost-its-watch.md)
 - [U8: redis-py runs a check-and-set twice if its reply is lost (open)](U8-redis-py-ran-a-transaction-twice.md)
+- [O3: `reload` confirmed files that had not arrived](O3-reload-confirmed-old-files.md)
+- [O4: A key was retired while a region still signed with it](O4-retire-in-a-cut.md)
+- [O5: An interrupted `remove` never removed the machine](O5-interrupted-remove.md)
+- [O6: `rolling-restart` could leave a node stopped](O6-restart-left-a-node-down.md)
+- [O7: The manifest and the unit misled a node about its computer](O7-deployment-files.md)
+- [O8: `erase` advised a `compare` that cannot work](O8-advice-on-damaged-folders.md)
