@@ -15,7 +15,7 @@ import (
 // and whose id may still be in use, the ledger has either the receipt or the note.
 
 // weakerPrefix begins the names of those receipts, and is by itself the name of the note. No other name begins so.
-var weakerPrefix = []byte{0xfe}
+var weakerPrefix = []byte{once.Copied}
 
 // mostFiledBytes bounds what the receipts of one offer add to the ledger, where each row repeats the key. Past it the offer leaves the note.
 const mostFiledBytes = 4 << 10

@@ -122,7 +122,10 @@ func (g *Group) GiveUpDamaged() {
 	g.takeNewID()
 	g.noteLostLog(logGivenUp)
 	if g.damage.lostState {
-		g.log.Reset(raftlog.Genesis, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
+		// The next generation may have a download's rows, whose deletion is not yet durable. So this takes the one after.
+		lost := g.generation(g.log.Generation())
+		g.log.Reset(raftlog.Genesis, g.log.Generation()+2, g.writes.start(g.Clock.Elapsed()))
+		g.writes.after(func() { g.discard(lost) })
 		g.takeUpState()
 	}
 }

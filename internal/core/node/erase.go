@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"maps"
 
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/status"
@@ -17,10 +18,27 @@ type Erasure struct {
 	unwritten *int
 	// Begun counts the erasers. If it grows, a replica has got rows that the work so far does not cover.
 	Begun int
+	// Marks is what a later try at this erasure should be given. It is the lane's own.
+	Marks replica.ReplyMarks
 }
 
 // NewErasure returns one that has not begun. A lane may have only one at a time.
-func NewErasure(lane *Node) *Erasure { return &Erasure{node: lane} }
+// It takes the Marks of any earlier try, among which may be other lanes'.
+func NewErasure(lane *Node, earlier replica.ReplyMarks) *Erasure {
+	e := &Erasure{node: lane, Marks: replica.ReplyMarks{}}
+	maps.Copy(e.Marks, earlier)
+	return e
+}
+
+// dropOutdatedMarks also drops those of other lanes.
+func (e *Erasure) dropOutdatedMarks() {
+	kept := replica.ReplyMarks{}
+	for _, held := range e.node.held {
+		held.KeepMarks(e.Marks, kept)
+	}
+	clear(e.Marks)
+	maps.Copy(e.Marks, kept)
+}
 
 // Step says what the erasure waits for. That is empty while no live row of the lane's has a value that was gone at the first step.
 func (e *Erasure) Step() (obstacle status.Obstacle) {
@@ -31,12 +49,13 @@ func (e *Erasure) Step() (obstacle status.Obstacle) {
 	if len(n.leftovers) > 0 {
 		obstacle = status.Repair
 	}
+	e.dropOutdatedMarks()
 	earlier, searching := e.erasers, false
 	e.erasers = make(map[*replica.Replica]*replica.Eraser, len(n.held))
 	for _, held := range n.held {
 		eraser := earlier[held]
 		if eraser == nil || eraser.Disturbed() {
-			eraser = replica.NewEraser(held)
+			eraser = replica.NewEraser(held, e.Marks)
 			e.Begun++
 		}
 		switch {

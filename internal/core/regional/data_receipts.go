@@ -147,12 +147,21 @@ func addsTo(ledger *once.Ledger, key, scopedID []byte, f filed) bool {
 // Ledger returns the ONCE ids of the newest table, to be read.
 func (d *data) Ledger() *once.Ledger { return d.ledger }
 
+// CopiedThrough changes when a copy has added rows to the table, and ids to its ledger, ahead of the streams.
+func (m *Machine) CopiedThrough() (last hlc.Vector) {
+	for origin, rows := range m.repair.reach {
+		last[origin] = rows.last
+	}
+	return last
+}
+
 // firstID is where the ids begin among the rows of a copy. They go on to its end.
 func firstID() []byte { return []byte{ledgerRows} }
 
 func (d *data) openLedger(number uint64) *once.Ledger {
 	ledger := once.New(d.space.Sub(append(copyName(number), ledgerRows)...), d.onceWindow, d.cache.MemoryKey())
 	ledger.Scope(byte(d.region))
+	ledger.Stamped()
 	return ledger
 }
 

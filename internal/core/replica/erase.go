@@ -11,7 +11,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/storage/disk"
-	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -29,11 +28,12 @@ type Eraser struct {
 	// busy means that a stage waits for a callback.
 	busy bool
 
-	inquiry   inquiry
-	deletions hlc.Timestamp // a place in their queue
-	streams   hlc.Vector
-	ledgers   [2]uint64 // the generations to be reached
-	logs      [2]*consensus.Forgetting
+	inquiry     inquiry
+	deletions   hlc.Timestamp // a place in their queue
+	streams     hlc.Vector
+	marks       ReplyMarks
+	generations [replyWaits]uint64 // to be reached
+	logs        [2]*consensus.Forgetting
 	// searchFrom is the next place in the agreed state, and outdated the keys before it that are still to be merged.
 	searchFrom string
 	searched   bool
@@ -55,8 +55,9 @@ type erasingStage struct {
 }
 
 // NewEraser begins an erasure, which ends any earlier one's. Its Step must be called a few times a second.
-func NewEraser(r *Replica) *Eraser {
-	e := &Eraser{shardLogs: &r.shardLogs, erasable: r}
+// It goes by any of the marks that an earlier try at the same erasure has made, and adds its own.
+func NewEraser(r *Replica, marks ReplyMarks) *Eraser {
+	e := &Eraser{shardLogs: &r.shardLogs, erasable: r, marks: marks}
 	e.tables = e.presentTables()
 	e.inquiry = inquiry{shardLogs: &r.shardLogs, ask: r.ask, dueBy: r.Peers.Wall()}
 	r.prober.inquiry = &e.inquiry
@@ -73,7 +74,10 @@ func NewEraser(r *Replica) *Eraser {
 		{status.Replies, e.markQueues},
 		{status.StrongCopies, e.mergeOutdated},
 		{status.Backlogs, e.streamsTrimmed},
-		{status.Replies, e.repliesForgotten},
+		{status.Replies, func() bool { return e.forgotten(regionalReplies) }},
+		{status.Members, e.untilDone(e.passStrongLog)},
+		{status.Replies, func() bool { return e.markReplies(copiedReplies) }},
+		{status.Replies, func() bool { return e.forgotten(agreedReplies) && e.forgotten(copiedReplies) }},
 		{status.Members, e.markLogs},
 		{status.Members, e.logsForgotten},
 	}
@@ -149,17 +153,9 @@ func (e *Eraser) save(log *consensus.Group) func(ended func(ok bool)) {
 	}
 }
 
-func (e *Eraser) presentLedgers() [2]*once.Ledger {
-	return [...]*once.Ledger{e.regional.Ledger(), e.agreed.Ledger()}
-}
-
 func (e *Eraser) markQueues() bool {
-	for index, ledger := range e.presentLedgers() {
-		number, known := ledger.QuotesGoneAt()
-		if !known {
-			return false
-		}
-		e.ledgers[index] = number
+	if !e.markReplies(regionalReplies) || !e.markReplies(agreedReplies) {
+		return false
 	}
 	for origin := range hlc.Region(hlc.Regions) {
 		e.streams[origin] = e.regional.LastWrite(origin)
@@ -200,11 +196,6 @@ func (e *Eraser) mergeOutdated() bool {
 
 func (e *Eraser) streamsTrimmed() bool {
 	return !e.regional.WouldTrim(e.streams) && e.deletionsCollected()
-}
-
-func (e *Eraser) repliesForgotten() bool {
-	ledgers := e.presentLedgers()
-	return ledgers[0].Generation() >= e.ledgers[0] && ledgers[1].Generation() >= e.ledgers[1]
 }
 
 // markLogs comes after all else, so the checkpoints that let these entries go also delete the rows that have been waited for.

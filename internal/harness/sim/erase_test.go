@@ -2,12 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -17,18 +19,21 @@ import (
 type erasure struct {
 	machine *world.Machine
 	lanes   map[*node.Node]*node.Erasure
+	// marks are all that outlasts a restart.
+	marks replica.ReplyMarks
 }
 
 func eraseAt(machine *world.Machine) *erasure {
-	return &erasure{machine, map[*node.Node]*node.Erasure{}}
+	return &erasure{machine, map[*node.Node]*node.Erasure{}, replica.ReplyMarks{}}
 }
 
 func (e *erasure) step() (obstacle status.Obstacle) {
 	e.machine.VisitLanes(func(lane *node.Node) {
 		if e.lanes[lane] == nil {
-			e.lanes[lane] = node.NewErasure(lane)
+			e.lanes[lane] = node.NewErasure(lane, e.marks)
 		}
 		obstacle = max(obstacle, e.lanes[lane].Step())
+		maps.Copy(e.marks, e.lanes[lane].Marks)
 	})
 	return obstacle
 }

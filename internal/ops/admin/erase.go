@@ -24,6 +24,8 @@ type Erasure struct {
 	// Begun and Ended number this process's latest rounds to have done so.
 	Begun int `json:"begun,omitempty"`
 	Ended int `json:"ended,omitempty"`
+	// Reach is what Through will be if the round that is under way ends. A restarted node goes on with that round.
+	Reach time.Time `json:"reach,omitzero"`
 	// WaitsFor is empty unless a round is under way.
 	WaitsFor status.Obstacle `json:"waits_for,omitempty"`
 }
@@ -34,6 +36,25 @@ type ErasureOrder struct {
 	StartedAt time.Time `json:"started_at"`
 	Round     int       `json:"round"`
 	At        time.Time `json:"at"`
+	// reach identifies the round, once it has been seen to begin.
+	reach time.Time
+}
+
+// follow carries an order over a restart, if the node has ended its round or goes on with it.
+// It goes by equal times, since the node's clock may have been set back.
+func (o ErasureOrder) follow(startedAt time.Time, now Erasure) ErasureOrder {
+	switch same := o.StartedAt.Equal(startedAt); {
+	case same && now.Ended >= o.Round:
+		o.reach = now.Through
+	case same && now.Begun >= o.Round:
+		o.reach = now.Reach
+	case same || o.reach.IsZero():
+	case o.reach.Equal(now.Through):
+		o.StartedAt, o.Round = startedAt, now.Ended
+	case o.reach.Equal(now.Reach):
+		o.StartedAt, o.Round = startedAt, max(1, now.Begun)
+	}
+	return o
 }
 
 const erasePollInterval = 500 * time.Millisecond
@@ -94,7 +115,12 @@ func (e *erasing) step(ctx context.Context, answers []Answer) (waiting map[strin
 }
 
 func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error) {
-	report, order := answer.Report, e.orders[answer.Name]
+	report := answer.Report
+	order, given := e.orders[answer.Name]
+	if given && report != nil {
+		order = order.follow(report.StartedAt, report.Erasure)
+		e.orders[answer.Name] = order
+	}
 	// A node that has copied files has what their source had yet to erase.
 	undone := report != nil && report.Erasure.Ended >= order.Round && report.Erasure.Through.Before(order.At)
 	switch {
@@ -105,6 +131,7 @@ func (e *erasing) obstacleOf(ctx context.Context, answer Answer) (string, error)
 	case report.MapVersion < e.mapVersion:
 		return "the latest shard map", nil
 	case undone || !order.StartedAt.Equal(report.StartedAt):
+		order = ErasureOrder{}
 		err := ask(ctx, answer.Address, "ERASE", &order)
 		if err == nil {
 			e.orders[answer.Name] = order

@@ -5,15 +5,17 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/ops/admin"
-	"github.com/quayside/tidemark/internal/storage/disk/purge"
+	"github.com/quayside/tidemark/internal/storage/disk/runs"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
@@ -34,6 +36,17 @@ type erasureRecord struct {
 	Since time.Time
 	// Took is zero if none has ended.
 	Took time.Duration
+	// Round is the one that is under way, with which a restarted node goes on.
+	Round erasureRound `json:",omitzero"`
+}
+
+// erasureRound has the progress of a round's two long waits. The others take seconds, and are simply made again.
+type erasureRound struct {
+	// Reach is what Since will be if the round ends. It is zero between rounds.
+	Reach   time.Time
+	Ordered bool
+	Replies replica.ReplyMarks `json:",omitempty"`
+	Purged  runs.Purged        `json:",omitempty"`
 }
 
 // nextRound leaves a round a third of the bound, or more if the last one needed it. Chance, from 0 to 1, spreads the nodes' rounds.
@@ -53,8 +66,6 @@ type eraser struct {
 
 	mutex  sync.Mutex
 	record erasureRecord
-	// reach is what Since will be if the present round ends.
-	reach  time.Time
 	report admin.Erasure
 	// ordered means that an operator waits for a round that has yet to begin.
 	ordered bool
@@ -68,6 +79,7 @@ func (h *host) newEraser() *eraser {
 	if err != nil || json.Unmarshal(text, &e.record) != nil {
 		e.record = erasureRecord{Since: time.Now()}
 	}
+	h.removeStruckDrafts()
 	return e
 }
 
@@ -82,12 +94,11 @@ func (e *eraser) GarbageAge() time.Duration {
 func (e *eraser) InheritGarbage(age time.Duration) {
 	since := time.Now().Add(-age)
 	e.mutex.Lock()
-	if since.Before(e.reach) {
-		e.reach = since
-	}
-	older := since.Before(e.record.Since)
-	if older {
-		e.record.Since = since
+	older := false
+	for _, own := range []*time.Time{&e.record.Since, &e.record.Round.Reach} {
+		if since.Before(*own) {
+			*own, older = since, true
+		}
 	}
 	e.mutex.Unlock()
 	if older {
@@ -111,6 +122,7 @@ func (e *eraser) describe() (report admin.Erasure) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	report = e.report
+	report.Reach = e.record.Round.Reach
 	report.Deadline = e.record.Since.Add(e.bound)
 	report.Overdue = time.Now().After(report.Deadline)
 	if e.record.Took > 0 {
@@ -136,41 +148,50 @@ func (e *eraser) run(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(eraseStepInterval) {
 		round, stop := context.WithCancel(ctx)
 		began := time.Now()
-		if due, ordered := e.begin(began, chance, stop); due {
-			err := e.erase(round, ordered)
+		if begun, due := e.begin(began, chance, stop); due {
+			e.save()
+			err := e.erase(round, begun)
 			if err != nil && round.Err() == nil {
 				e.host.Logger.Warn("a round of erasure must begin again", "reason", err)
 				time.Sleep(eraseRetry)
 			}
-			e.end(began, ordered, err)
+			e.end(began, err)
 		}
 		stop()
 	}
 }
 
-func (e *eraser) begin(now time.Time, chance float64, stop context.CancelFunc) (due, ordered bool) {
+func (e *eraser) begin(now time.Time, chance float64, stop context.CancelFunc) (round erasureRound, due bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	clockWentBack := now.Before(e.record.Since)
-	if !e.ordered && !clockWentBack && now.Before(e.record.nextRound(e.bound, chance)) {
-		return false, false
+	round = e.record.Round
+	clockWentBack := now.Before(e.record.Since) || now.Before(round.Reach)
+	switch {
+	case e.ordered || clockWentBack:
+		round = erasureRound{Reach: now, Ordered: e.ordered || round.Ordered}
+	case !round.Reach.IsZero(): // the last process left it
+	case now.Before(e.record.nextRound(e.bound, chance)):
+		return round, false
+	default:
+		round = erasureRound{Reach: now}
 	}
-	if ordered, e.ordered = e.ordered, false; !ordered {
+	if !round.Ordered {
 		e.stopPaced = stop
 	}
 	e.report.Begun++
-	e.reach = now
-	return true, ordered
+	e.record.Round, e.ordered = round, false
+	return round, true
 }
 
-func (e *eraser) end(began time.Time, ordered bool, failure error) {
+func (e *eraser) end(began time.Time, failure error) {
 	e.mutex.Lock()
-	record := erasureRecord{Since: e.reach, Took: time.Since(began)}
+	round := e.record.Round
+	record := erasureRecord{Since: round.Reach, Took: time.Since(began)}
 	e.report.WaitsFor = ""
 	if failure == nil {
 		e.record, e.report.Ended = record, e.report.Begun
 	} else {
-		e.ordered = e.ordered || ordered
+		e.record.Round, e.ordered = erasureRound{}, e.ordered || round.Ordered
 	}
 	e.mutex.Unlock()
 	if failure == nil {
@@ -185,11 +206,19 @@ func (e *eraser) noteObstacle(obstacle status.Obstacle) {
 	e.report.WaitsFor = obstacle
 }
 
-func (e *eraser) erase(ctx context.Context, ordered bool) error {
+// noteProgress changes the present round. It must not change a map or slice that the round has.
+func (e *eraser) noteProgress(change func(*erasureRound)) {
+	e.mutex.Lock()
+	change(&e.record.Round)
+	e.mutex.Unlock()
+	e.save()
+}
+
+func (e *eraser) erase(ctx context.Context, round erasureRound) error {
 	h := e.host
 	var parts []*node.Erasure
 	for _, l := range h.lanes {
-		parts = append(parts, node.NewErasure(l.core))
+		parts = append(parts, node.NewErasure(l.core, round.Replies))
 	}
 	obstacle, begun := e.step(parts)
 	for ; obstacle != "" && ctx.Err() == nil; obstacle, begun = e.step(parts) {
@@ -197,30 +226,45 @@ func (e *eraser) erase(ctx context.Context, ordered bool) error {
 		time.Sleep(eraseStepInterval)
 	}
 	within := max(0, min(e.bound/4, (e.bound-e.GarbageAge())*3/4))
-	if ordered {
+	if round.Ordered {
 		within = 0
 	}
 	e.noteObstacle(status.Files)
 	if obstacle != "" {
 		return ctx.Err()
 	}
-	for _, store := range []purge.Store{h.log, h.state} {
-		if err := store.Purge(ctx, within); err != nil {
-			return err
-		}
+	if err := h.log.Purge(ctx, within); err != nil {
+		return err
 	}
-	if _, begunNow := e.step(parts); begunNow != begun {
+	disturbed := func() bool {
+		_, begunNow := e.step(parts)
+		return begunNow != begun
+	}
+	err := h.state.PurgeRest(ctx, within, round.Purged, func(done runs.Purged) {
+		if !disturbed() {
+			e.noteProgress(func(round *erasureRound) { round.Purged = done })
+		}
+	})
+	if err == nil && disturbed() {
 		return errDisturbed
 	}
-	return nil
+	return err
 }
 
-// step returns the first lane's obstacle that has one, and how many erasers all have begun.
+// step returns the first lane's obstacle that has one, and how many erasers all have begun. It saves any change in their marks.
 func (e *eraser) step(parts []*node.Erasure) (obstacle status.Obstacle, begun int) {
+	marks := replica.ReplyMarks{}
 	for index, part := range parts {
 		own := status.Checkpoint // of a lane that has halted
 		e.host.lanes[index].loop.run(func() { own = part.Step() })
 		obstacle, begun = cmp.Or(obstacle, own), begun+part.Begun
+		maps.Copy(marks, part.Marks)
+	}
+	e.mutex.Lock()
+	changed := !maps.Equal(marks, e.record.Round.Replies)
+	e.mutex.Unlock()
+	if changed {
+		e.noteProgress(func(round *erasureRound) { round.Replies = marks })
 	}
 	return obstacle, begun
 }

@@ -14,6 +14,7 @@ import (
 
 const (
 	struckFolder = "struck-%d"
+	draftSuffix  = ".new"
 	// maxStruckFolders bounds the room that such copies hold. Any of them may have
 	// the only copy of a write, so at the bound the node waits for one to be moved.
 	maxStruckFolders = 8
@@ -48,7 +49,7 @@ func (h *host) copyStoresOnce() (folder string, err error) {
 	if folder == "" {
 		return "", fmt.Errorf("%s already has %d struck-N folders; move one elsewhere", h.Folder, maxStruckFolders)
 	}
-	draft := folder + ".new"
+	draft := folder + draftSuffix
 	// A log that is truncated or replaced between the two stores' copies no longer continues its checkpoint.
 	// One that is damaged never does, and must be kept all the same.
 	const mostAttempts = 4
@@ -59,6 +60,16 @@ func (h *host) copyStoresOnce() (folder string, err error) {
 		}
 		if attempt == mostAttempts || h.checkCopy(draft) == nil {
 			return folder, durable.Rename(draft, folder)
+		}
+	}
+}
+
+// removeStruckDrafts is for a node that is starting. It gave nothing up for a copy that it had not finished,
+// and a draft's links would keep deleted values and their room for ever.
+func (h *host) removeStruckDrafts() {
+	for _, draft := range h.numberedFolders(struckFolder+draftSuffix, maxStruckFolders) {
+		if err := os.RemoveAll(draft); err != nil {
+			h.Logger.Warn("cannot remove an unfinished copy of the stores, which may have deleted values", "error", err)
 		}
 	}
 }

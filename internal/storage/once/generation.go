@@ -12,8 +12,8 @@ type generation struct {
 	sieve *sieve
 	// unread is the first row that the sieve may lack, since it was restored, or nil.
 	unread []byte
-	// quotes means that some reply may hold a stored value. It is known only of the rows that the sieve has.
-	quotes bool
+	// quoting is known only of the rows that the sieve has.
+	quoting quoting
 }
 
 // nameAt returns where the key and id begin in a row's key.
@@ -44,14 +44,14 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 	l.reading = true
 	var traces []storedTrace
 	var next []byte
-	var quoting bool
-	disk.ScanLater(store, func() { traces, quoting, next = l.readTraces(lacking.unread, rowsAtOnce) }, func() {
+	var found quoting
+	disk.ScanLater(store, func() { traces, found, next = l.readTraces(lacking.unread, rowsAtOnce) }, func() {
 		for _, traced := range traces {
 			lacking.sieve.add(traced.trace, traced.checksum)
 		}
 		for _, g := range [...]*generation{&l.current, &l.previous} { // it may have aged meanwhile
 			if g.sieve == lacking.sieve {
-				g.unread, g.quotes = next, g.quotes || quoting
+				g.unread, g.quoting = next, g.quoting.join(found)
 			}
 		}
 		l.reading = false
@@ -65,18 +65,19 @@ type storedTrace struct {
 }
 
 // readTraces reads only the store. Next is nil at the end of the generation.
-func (l *Ledger) readTraces(from []byte, count int) (traces []storedTrace, quoting bool, next []byte) {
+func (l *Ledger) readTraces(from []byte, count int) (traces []storedTrace, found quoting, next []byte) {
 	span := disk.Span{Start: from, End: disk.Prefixed(from[:l.nameAt()]).End}
 	l.space.Scan(span, disk.Ascending, func(rowKey, row []byte) bool {
 		if len(traces) == count {
 			next = bytes.Clone(rowKey)
 			return false
 		}
-		quoting = quoting || quotes(row)
-		if key, id := SplitName(rowKey[l.nameAt():]); len(id) > 0 {
+		key, id := SplitName(rowKey[l.nameAt():])
+		found = found.join(l.quotingOf(id, row, 0))
+		if len(id) > 0 {
 			traces = append(traces, storedTrace{l.traceOf(rowKey, id), checksumOf(key)})
 		}
 		return true
 	})
-	return traces, quoting, next
+	return traces, found, next
 }

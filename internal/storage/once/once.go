@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -21,6 +22,7 @@ type Ledger struct {
 	hashKey  keyed.Key // for the filters, which only save time
 	scoped   bool
 	ownScope byte
+	stamped  bool
 
 	number            uint64        // of the current generation
 	age               time.Duration // of the current generation
@@ -109,7 +111,10 @@ func (l *Ledger) findRecent(from *generation, traced trace, rowKey []byte) (repl
 func (l *Ledger) Waits() int { return l.waits }
 
 // Remember records an id's reply, in place of any earlier one, unless the id is empty.
-func (l *Ledger) Remember(key, id, reply []byte) {
+func (l *Ledger) Remember(key, id, reply []byte) { l.RememberAt(0, key, id, reply) }
+
+// RememberAt is Remember for a write whose timestamp is known.
+func (l *Ledger) RememberAt(written hlc.Timestamp, key, id, reply []byte) {
 	if len(id) > 0 {
 		rowKey := l.keyOf(l.number, key, id)
 		traced := l.traceOf(rowKey, id)
@@ -118,7 +123,9 @@ func (l *Ledger) Remember(key, id, reply []byte) {
 		l.unsavedBytes += len(rowKey) + len(reply)
 		l.current.count++
 		l.current.sieve.add(traced, checksum)
-		l.current.quotes = l.current.quotes || quotes(reply)
+		if q := &l.current.quoting; !q.any || (!q.copied && id[0] == Copied) {
+			*q = q.join(l.quotingOf(id, reply, written))
+		}
 	}
 }
 

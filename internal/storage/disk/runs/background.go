@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"slices"
 	"time"
 
-	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
@@ -216,62 +214,6 @@ func (s *Store) Reclaim() {
 func (s *Store) CollectGarbage() {
 	s.noteDiskFull(false)
 	s.pebble.CollectGarbage()
-}
-
-// Purge implements purge.Store. Pebble comes last, since a conversion leaves dead rows there.
-func (s *Store) Purge(ctx context.Context, within time.Duration) error {
-	s.purgeWithin.Store(int64(within))
-	if err := s.purgeRuns(ctx); err != nil {
-		return err
-	}
-	purged := make(chan error, 1)
-	go func() { purged <- s.pebble.Purge(ctx, within) }()
-	// That waits for the view of Pebble which the current version has, and only a write replaces it.
-	const renewalInterval = 250 * time.Millisecond
-	for {
-		select {
-		case err := <-purged:
-			return err
-		case <-time.After(renewalInterval):
-			if ctx.Err() == nil && s.stopping.Err() == nil {
-				s.Write(new(disk.Batch), nil)
-			}
-		}
-	}
-}
-
-// purgeRuns merges every table whole. It returns once no run has a row that was deleted or replaced before the call.
-// So it also waits for any earlier view to be closed, and for a conversion.
-func (s *Store) purgeRuns(ctx context.Context) error {
-	purges := s.purges.Add(1)
-	s.purging.Add(1)
-	defer s.purging.Add(-1)
-	signal(s.changed)
-	err := s.await(ctx, func() bool {
-		current := s.current.Load()
-		unpurged := func(t *table) bool { return t.purges() < purges }
-		return !s.converting.Load() && !slices.ContainsFunc(current.tables, unpurged)
-	})
-	if err != nil {
-		return err
-	}
-	// Whatever else is on the disk now is on its way out, or will be replaced by a later merge.
-	old := s.folder.all()
-	err = s.await(ctx, func() bool {
-		used := map[*file]struct{}{}
-		for _, each := range s.current.Load().tables {
-			each.eachPiece(func(part piece) { used[part.file] = struct{}{} })
-		}
-		old = slices.DeleteFunc(old, func(f *file) bool {
-			_, current := used[f]
-			return current || !s.folder.has(f)
-		})
-		return len(old) == 0
-	})
-	if err != nil || !Used(s.pebble) {
-		return err
-	}
-	return syncFolder(s.folder.files, s.folder.path)
 }
 
 func (s *Store) await(ctx context.Context, done func() bool) error {
