@@ -33,12 +33,11 @@ func TestAnErasureDoesNotWaitForTheRepliesOfXADD(t *testing.T) {
 func TestAnErasureWaitsForAReplyThatAStrongRequestCopies(t *testing.T) {
 	stageWith(t, 2, withWindow(90*time.Second), func(s scene) {
 		writer, machine := s.visit(ap), s.in(ap)[0]
+		s.Sleep(45 * time.Second) // so that the copy falls in the agreed ledger's next generation
 		writer.writes("SET k secret")
 		writer.writes("ONCE id GETDEL k")
 		erasing := eraseAt(machine)
-		s.expect(erasing.await(s, 75*time.Second, func() {}) != "", "it did not wait for the reply")
-		writer.writes("STRONG ONCE turn INCR k2")
-		s.Sleep(time.Second)
+		s.expect(erasing.await(s, 65*time.Second, func() {}) != "", "it did not wait for the reply")
 		writer.writes("SET k other")
 		writer.writes("STRONG GET k")
 		obstacle := erasing.await(s, 6*time.Minute, func() {})
