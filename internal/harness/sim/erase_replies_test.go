@@ -52,15 +52,16 @@ func TestAnErasureGoesOnWhereARestartLeftIt(t *testing.T) {
 		writer.writes("SET k secret")
 		writer.writes("ONCE id GETDEL k")
 		erasing := eraseAt(machine)
-		for life := 0; erasing.await(s, time.Minute, func() {}) != ""; life++ {
-			s.expect(life < 5, "newer replies keep it waiting")
+		obstacle := erasing.await(s, time.Minute, func() {})
+		for life := 0; life < 5 && obstacle != ""; life++ {
 			writer.writes("SET other value")
 			writer.writes(fmt.Sprint("ONCE id", life, " GETDEL other"))
 			machine.Kill()
 			machine.Start()
 			s.Sleep(time.Second)
+			obstacle = erasing.await(s, time.Minute, func() {})
 		}
-		s.expect(rowWith(machine, "secret") == nil, "the value is left")
+		s.expect(obstacle == "" && rowWith(machine, "secret") == nil, "it still waits for %q, or the value is left", obstacle)
 	})
 }
 
