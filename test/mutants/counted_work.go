@@ -28,7 +28,7 @@ var countedWorkMutants = []mutant{
 	{"lua-needs-a-right", "TestNoScriptOfAUserWithNoKeysIsLogged", "",
 		"shell/server/login.go", "return user.CheckAnyKey()", "return nil"},
 	{"lua-quotes", "TestAnyTextFromAScriptMayQuoteAValue", "",
-		"storage/once/quotes.go", " || hasWordedStep(row)", ""},
+		"storage/once/quotes.go", "found && hasWordedStep(steps)", "found && steps == nil"},
 	{"lua-own-class", "TestAScriptsOwnErrorIsListedAsERR", "",
 		"model/sampler/slow.go", "f.Error.Class.Public()", "f.Error.Class"},
 	{"bundle-weight", "TestAnEntryCountsEachKeyOfABundle", "",
