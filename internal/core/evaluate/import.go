@@ -1,8 +1,11 @@
 package evaluate
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -12,6 +15,7 @@ import (
 var importWrites = meanings[write]{
 	command.Import:         {apply: (*Writer).importCells, free: true},
 	command.ImportMembers:  {apply: (*Writer).importCells, free: true},
+	command.ImportParts:    {apply: (*Writer).importParts, free: true},
 	command.ImportDeadline: {apply: (*Writer).importDeadline, free: true},
 }
 
@@ -50,6 +54,13 @@ func (w *Writer) importCells(c *command.Command) []byte {
 			}
 			continue
 		}
+		if counted, adds := strings.CutPrefix(name, ImportedIncrement); adds && w.rules() && namesCell(counted) {
+			if !w.importIncrement(counted, c.Arguments[index+1], hlc.Timestamp(c.Number)) {
+				w.parts = nil
+				return replyNotInteger
+			}
+			continue
+		}
 		if !namesCell(name) {
 			w.parts = nil
 			return replyBadName
@@ -57,6 +68,47 @@ func (w *Writer) importCells(c *command.Command) []byte {
 		if old := w.record.Shown(name); !old.Live() && old.Stamp() <= hlc.Timestamp(c.Number) {
 			w.put(name, old.Set(w.by, c.Arguments[index+1]))
 		}
+	}
+	return replyOK
+}
+
+// ImportedIncrement comes before the name of a count that gets an increment, which is to outlast the rest of it.
+const ImportedIncrement = "+"
+
+// importIncrement reports false if the amount is no integer. It begins a total of its own, which is hidden or shown as one.
+func (w *Writer) importIncrement(name string, amount []byte, began hlc.Timestamp) bool {
+	change, err := strconv.ParseInt(string(amount), 10, 64)
+	if old := w.record.Cell(name); old.LastWrite() <= began {
+		w.put(name, cell.Cell{}.Add(w.by, change))
+	}
+	return err == nil
+}
+
+var replyBadParts = errorReply(command.Invalid, "these are not the parts of a key, in the order of their deadlines")
+
+// importParts is importDeadline for a key whose parts go at different times. They were imported in that order.
+func (w *Writer) importParts(c *command.Command) []byte {
+	var stretches []cell.Stretch
+	var last cell.Stretch
+	for pair := range slices.Chunk(c.Arguments, 2) {
+		through, throughErr := strconv.ParseUint(string(pair[0]), 10, 63)
+		milliseconds, untilErr := strconv.ParseUint(string(pair[1]), 10, 63)
+		stretch := cell.Stretch{Through: hlc.Timestamp(through), Until: hlc.Timestamp(min(milliseconds, command.MaxMilliseconds)) * 1000}
+		if milliseconds == 0 {
+			stretch.Until = hlc.Never
+		}
+		ordered := stretch.Through >= last.Through && stretch.Until >= last.Until && stretch.Through < w.by.Stamp
+		if throughErr != nil || untilErr != nil || !ordered || len(stretches) == cell.MostParts {
+			return replyBadParts
+		}
+		if stretch.Through > last.Through { // or the part is empty
+			stretches = append(stretches, stretch)
+		}
+		last = stretch
+	}
+	if len(stretches) > 0 && TakesImportedDeadline(w.record, c) && !w.record.Leased() {
+		plain := w.record.Cell("")
+		w.put("", plain.InParts(w.by, stretches))
 	}
 	return replyOK
 }

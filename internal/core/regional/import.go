@@ -18,7 +18,7 @@ func (m *Machine) fenceImport(c *command.Command, above hlc.Timestamp) (fenced b
 		return true
 	}
 	passBegan := hlc.Timestamp(c.Number)
-	if c.Operation != command.ImportDeadline || m.version < version.Fourth || m.data.horizon <= passBegan {
+	if !c.Operation.ImportsDeadlines() || m.version < version.Fourth || m.data.horizon <= passBegan {
 		return false
 	}
 	record := m.Record(c.Key)

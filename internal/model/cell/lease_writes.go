@@ -183,6 +183,30 @@ func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 	return Cell{leases: written.stored()}
 }
 
+// MostParts is how many deadlines one origin's writes to a key can have.
+const MostParts = mostEarlier + 1
+
+// Stretch is an origin's writes up to a stamp, and since the stretch before, with their deadline.
+type Stretch struct{ Through, Until hlc.Timestamp }
+
+// InParts returns the write that gives deadlines to a key which one origin has restored. Each stretch must last longer than
+// the one before, and there are MostParts at most.
+func (c *Cell) InParts(by Author, stretches []Stretch) (written Cell) {
+	var list *addition
+	var from hlc.Timestamp
+	for _, stretch := range stretches {
+		list = &addition{stamp: stretch.Through, until: stretch.Until, from: from, knew: by.Stamp, earlier: list}
+		if c.present && from <= c.stamp && c.stamp <= stretch.Through && stretch.Until != hlc.Never { // a value has a lease of its own
+			written = written.Expiring(Author{Origin: c.origin, Stamp: c.stamp}, stretch.Until)
+		}
+		from = stretch.Through + 1
+	}
+	written.leases = &leases{ruled: true}
+	written.leases.additions[by.Origin] = *list
+	written.leases.additions[by.Origin].stamp = by.Stamp
+	return written
+}
+
 // Setting returns what SET adds to its value, whose lease replaces the others.
 func (c *Cell) Setting(by Author, ruled bool) Cell {
 	var s standing

@@ -103,6 +103,9 @@ func (o Operation) SpansShard() bool { return o.has(spansShard) }
 // WeakOnly reports whether the operation exists only at the causal and eventual levels.
 func (o Operation) WeakOnly() bool { return o.has(weakOnly) }
 
+// ImportsDeadlines reports whether the operation gives a key the deadlines that it has in a backup.
+func (o Operation) ImportsDeadlines() bool { return o == ImportDeadline || o == ImportParts }
+
 // ImportsCells reports whether the operation writes a backup's cells.
 func (o Operation) ImportsCells() bool { return o == Import || o == ImportMembers }
 

@@ -67,7 +67,7 @@ func (q *Request) SeesRegion() bool { return q.Bare && q.Level == Causal }
 // make up for what it had missed when that came, since a count keeps running totals and not each increment.
 // The past of a restore's step is another cluster's, and only says how to stamp it.
 func (q *Request) NeedsPast() bool {
-	return q.Level != Eventual || q.Operation.Writes() && !q.Operation.ImportsCells() && q.Operation != ImportDeadline
+	return q.Level != Eventual || q.Operation.Writes() && !q.Operation.ImportsCells() && !q.Operation.ImportsDeadlines()
 }
 
 // KeepsBytes reports whether the request's words belong to the node for good. A write's become stored data, and a strong

@@ -47,7 +47,9 @@ type Cluster struct {
 	layout topology.Map
 	// metClaimKey means that the backup has a key by the claim's name, which the nodes skip.
 	metDeadline atomic.Bool
-	metClaimKey atomic.Bool
+	// metLaterPart is whether the pass in hand has left a later part of some key to the next.
+	metLaterPart atomic.Bool
+	metClaimKey  atomic.Bool
 	// silent says, by node, whether it was silent when it was last asked.
 	silent sync.Map
 }

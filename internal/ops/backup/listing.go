@@ -24,8 +24,10 @@ func (l *Lookup) FreezeWhole(ctx context.Context, shard topology.ShardID) error 
 }
 
 // EachItem visits a frozen shard's live cells and deadlines, from a table.Place on. Those of a key come together.
+// A key in parts comes as service.LastingPart says.
 func (l *Lookup) EachItem(ctx context.Context, shard topology.ShardID, from string,
 	visit func(archive.Item) error) error {
+	l.parts = service.LastingPart
 	return eachItem(l.pages(ctx, service.Read, shard, from), visit)
 }
 

@@ -54,7 +54,7 @@ func noteReleased(manifest *archive.Manifest, fallShort []bool) {
 	for shard, short := range fallShort {
 		if short {
 			manifest.Released = append(manifest.Released, shard)
-			manifest.Format = archive.Format
+			manifest.Format = max(manifest.Format, archive.ThirdFormat)
 		}
 	}
 }

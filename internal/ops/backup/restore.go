@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
@@ -76,7 +79,9 @@ type pass struct {
 	// above is what the writes are stamped above.
 	above       hlc.Vector
 	ofDeadlines bool
-	delay       time.Duration // of every deadline
+	// through has the last stamp of each pass of cells so far. A key's parts get one each, in the order in which they go.
+	through []hlc.Timestamp
+	delay   time.Duration // of every deadline
 	// renewed is what the home region showed when the pass was last begun again.
 	renewed hlc.Vector
 }
@@ -84,12 +89,23 @@ type pass struct {
 // writePasses sets deadlines only once every region has all the cells. A cell that was imported after its key's deadline
 // would outlive that. And a key that expired meanwhile would leave a tombstone, whose collection stops the import of cells.
 func (c *Cluster) writePasses(ctx context.Context, cells pass, before []lineages) (hlc.Vector, error) {
-	written, err := c.writeEverywhere(ctx, cells, before)
-	if err != nil || !c.metDeadline.Load() {
-		return written, err
+	var written hlc.Vector
+	for more := true; more; more = c.metLaterPart.Swap(false) {
+		if len(cells.through) == cell.MostParts {
+			return written, errors.New("a key in the backup has too many parts")
+		}
+		part, err := c.writeEverywhere(ctx, cells, before)
+		if written = written.Join(part); err != nil {
+			return written, err
+		}
+		cells.above = cells.above.Join(written)
+		cells.through = append(cells.through, cells.above.Latest())
+	}
+	if !c.metDeadline.Load() {
+		return written, nil
 	}
 	c.Progress("setting the deadlines")
-	deadlines := pass{folder: cells.folder, parts: cells.parts, above: written, ofDeadlines: true, delay: cells.delay}
+	deadlines := pass{folder: cells.folder, parts: cells.parts, above: written, ofDeadlines: true, through: cells.through, delay: cells.delay}
 	set, err := c.writeEverywhere(ctx, deadlines, before)
 	return written.Join(set), err
 }
@@ -152,8 +168,27 @@ func (c *Cluster) itemsOf(p pass, items []archive.Item) []archive.Item {
 	if slices.ContainsFunc(items, archive.Item.IsDeadline) {
 		c.metDeadline.Store(true)
 	}
-	items = slices.DeleteFunc(items, func(item archive.Item) bool { return item.IsDeadline() != p.ofDeadlines })
-	return postponeAll(items, archive.Item.Postponed, p.delay)
+	items = slices.DeleteFunc(items, func(item archive.Item) bool {
+		_, part := item.Part()
+		if part > len(p.through) {
+			c.metLaterPart.Store(true)
+		}
+		return item.IsDeadline() != p.ofDeadlines || (!p.ofDeadlines && part != len(p.through))
+	})
+	for index, item := range postponeAll(items, archive.Item.Postponed, p.delay) {
+		if items[index], _ = item.Part(); item.InParts() {
+			items[index].Value = p.withStamps(item.Value)
+		}
+	}
+	return items
+}
+
+// withStamps puts before each of a key's deadlines the last stamp of its part.
+func (p pass) withStamps(deadlines []byte) (pairs []byte) {
+	for part, deadline := range bytes.Fields(deadlines) {
+		pairs = fmt.Appendf(pairs, "%d %s ", uint64(p.through[min(part, len(p.through)-1)]), deadline)
+	}
+	return pairs
 }
 
 // spread waits until every region shows all of a past. The verb is Settle, or Trimmed if they must also have let go of it.

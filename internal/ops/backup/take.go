@@ -52,7 +52,7 @@ func (c *Cluster) Take(ctx context.Context, folder string, options Options) (arc
 	}
 	manifest.Began = manifest.Began.Add(-time.Since(began))
 	for count := 1; ; count++ {
-		current := &attempt{Cluster: c, source: source, asked: asked, session: rand.Uint64(), delay: delay}
+		current := &attempt{Cluster: c, source: source, asked: asked, session: rand.Uint64(), delay: delay, parts: service.EachPart}
 		err := current.run(ctx, folder, acknowledged, &manifest)
 		if err == nil {
 			return manifest, archive.Complete(folder, manifest)
@@ -129,6 +129,7 @@ type attempt struct {
 	delay   time.Duration     // of every date
 	// pageBytes is zero for the usual size. That suits an export, which repeats the page in hand after a failure.
 	pageBytes int
+	parts     service.Parts
 
 	keepAlives keepAlives
 }
@@ -166,6 +167,9 @@ func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vecto
 		return hlc.Vector{}, err
 	})
 	into.Reservations = slices.Concat(reservations...)
+	if slices.ContainsFunc(into.Parts, func(part archive.Part) bool { return part.HasKeyInParts() }) {
+		into.Format = archive.Format
+	}
 	if err == nil {
 		noteReleased(into, fallShort)
 	}
@@ -182,7 +186,7 @@ func (a *attempt) pages(ctx context.Context, verb service.Verb, shard topology.S
 	from string) iter.Seq2[archive.Page, error] {
 	return func(yield func(archive.Page, error) bool) {
 		for place := from; ; {
-			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place, PageBytes: a.pageBytes})
+			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place, PageBytes: a.pageBytes, Parts: a.parts})
 			if err == nil {
 				reply.Data, err = postponePage(reply.Data, verb, a.delay)
 			}

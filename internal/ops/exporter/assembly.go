@@ -15,6 +15,8 @@ import (
 
 var errUnreadable = errors.New("this program cannot read it; use the same release of tidemark as the nodes")
 
+var errInParts = errors.New("the part of it that concurrent writes have left with a TTL; its line has only the part that has none")
+
 // assembly collects one key's items. Concurrent writes may have given it elements of several types.
 type assembly struct {
 	key        string
@@ -22,6 +24,8 @@ type assembly struct {
 	ids        []string
 	deadline   int64
 	unreadable bool
+	// inParts means that its items leave out a part that expires.
+	inParts bool
 }
 
 func (a *assembly) add(item archive.Item) {
@@ -32,6 +36,9 @@ func (a *assembly) add(item archive.Item) {
 	}
 	var element record.Element
 	switch {
+	case item.InParts():
+		a.inParts = true
+		return
 	case item.IsDeadline():
 		a.deadline, _ = strconv.ParseInt(string(item.Value), 10, 64)
 		a.unreadable = a.unreadable || a.deadline <= 0
@@ -85,7 +92,9 @@ func (a *assembly) hidden() error {
 			types = append(types, of.String())
 		}
 	}
-	if len(types) == 0 {
+	if len(types) == 0 && a.inParts {
+		return errInParts
+	} else if len(types) == 0 {
 		return nil
 	}
 	return fmt.Errorf("the %s that concurrent writes have left hidden in it; its line has only the %s", strings.Join(types, " and "), a.shown())

@@ -58,7 +58,7 @@ var errOneCopy = command.Errorf(command.WrongLevel,
 // CheckLevel returns LEVEL if a request is a weaker write and key, one of its own, is strong-only.
 // A restore's writes are weaker, but fill a cluster that has no clients yet.
 func (p *Policy) CheckLevel(request *command.Request, key []byte) *command.Error {
-	restores := request.Operation.ImportsCells() || request.Operation == command.ImportDeadline
+	restores := request.Operation.ImportsCells() || request.Operation.ImportsDeadlines()
 	switch {
 	case request.Level == command.Strong || !request.Operation.Writes() || restores:
 	case p.oneCopy:

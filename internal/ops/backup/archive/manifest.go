@@ -26,7 +26,7 @@ import (
 
 const (
 	manifestFile  = "manifest.json"
-	formatVersion = 3
+	formatVersion = 4
 )
 
 // Manifest describes a backup.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"strconv"
 	"time"
 
@@ -20,21 +21,52 @@ type Item struct {
 const deadlineName = "@"
 
 // DeadlineItem returns the item for a key's deadline. Its value is the milliseconds from 1970, rounded up, in decimal.
-func DeadlineItem(key []byte, at hlc.Timestamp) Item {
-	return Item{Key: key, Name: []byte(deadlineName), Value: strconv.AppendUint(nil, uint64(at+999)/1000, 10)}
+// From format 4 on, a key that goes in parts has one for each, with spaces between them, and zero for a last part that has none.
+func DeadlineItem(key []byte, ends ...hlc.Timestamp) Item {
+	words := make([][]byte, len(ends))
+	for index, at := range ends {
+		if at == hlc.Never {
+			at = 0
+		}
+		words[index] = strconv.AppendUint(nil, uint64(at+999)/1000, 10)
+	}
+	return Item{Key: key, Name: []byte(deadlineName), Value: bytes.Join(words, []byte(" "))}
 }
 
 // IsDeadline reports whether the item is from DeadlineItem.
 func (i Item) IsDeadline() bool { return string(i.Name) == deadlineName }
+
+// InParts reports whether it is that, and has several.
+func (i Item) InParts() bool { return i.IsDeadline() && bytes.Contains(i.Value, []byte(" ")) }
+
+// laterPart comes before a cell's name once for each part of its key that goes sooner.
+const laterPart = ">"
+
+// OfPart returns a cell's item as one of a part of its key. They are numbered from zero, in the order in which they go.
+func (i Item) OfPart(number int) Item {
+	i.Name = append(bytes.Repeat([]byte(laterPart), number), i.Name...)
+	return i
+}
+
+// Part is the reverse of OfPart.
+func (i Item) Part() (_ Item, number int) {
+	name := bytes.TrimLeft(i.Name, laterPart)
+	number, i.Name = len(i.Name)-len(name), name
+	return i, number
+}
 
 // Postponed returns a deadline that is later by a delay, and any other item as it is.
 func (i Item) Postponed(delay time.Duration) Item {
 	if !i.IsDeadline() {
 		return i
 	}
-	if milliseconds, err := strconv.ParseUint(string(i.Value), 10, 63); err == nil { // a node refuses any other
-		i.Value = strconv.AppendUint(nil, milliseconds+uint64(delay.Milliseconds()), 10)
+	words := bytes.Split(i.Value, []byte(" "))
+	for index, word := range words {
+		if milliseconds, err := strconv.ParseUint(string(word), 10, 63); err == nil && milliseconds != 0 { // a node refuses any other
+			words[index] = strconv.AppendUint(nil, milliseconds+uint64(delay.Milliseconds()), 10)
+		}
 	}
+	i.Value = bytes.Join(words, []byte(" "))
 	return i
 }
 

@@ -31,7 +31,12 @@ type Part struct {
 	Keys     int64  `json:"keys"`
 	Bytes    int64  `json:"bytes"`
 	Checksum string `json:"sha256"`
+
+	keyInParts bool
 }
+
+// HasKeyInParts reports whether a part that has just been written needs the newest format.
+func (p Part) HasKeyInParts() bool { return p.keyInParts }
 
 // WritePart writes a shard's pages durably, holding only a few at a time.
 func WritePart(folder string, shard int, pages iter.Seq2[Page, error]) (Part, error) {
@@ -59,7 +64,7 @@ func writePart(folder, name string, pages iter.Seq2[Page, error]) (part Part, er
 	if err != nil {
 		return part, err
 	}
-	part.Keys, err = writePages(frames, pages)
+	part.Keys, part.keyInParts, err = writePages(frames, pages)
 	if err := cmp.Or(err, frames.finish()); err != nil {
 		return part, err
 	}
@@ -88,25 +93,26 @@ func (f *syncingFile) Write(content []byte) (int, error) {
 	return count, err
 }
 
-func writePages(to *frameWriter, pages iter.Seq2[Page, error]) (keys int64, _ error) {
+func writePages(to *frameWriter, pages iter.Seq2[Page, error]) (keys int64, inParts bool, _ error) {
 	var lastKey []byte
 	for page, err := range pages {
 		if err != nil {
-			return 0, err
+			return 0, false, err
 		}
 		err = page.each(func(item Item) {
+			inParts = inParts || item.InParts()
 			if keys == 0 || !bytes.Equal(item.Key, lastKey) {
 				keys, lastKey = keys+1, item.Key
 			}
 		})
 		if err != nil {
-			return 0, err
+			return 0, false, err
 		}
 		if err := to.add(page); err != nil {
-			return 0, err
+			return 0, false, err
 		}
 	}
-	return keys, nil
+	return keys, inParts, nil
 }
 
 // Read visits the items, some at a time, until visit fails. Only at the end does it know that they were sound.

@@ -93,6 +93,13 @@ func importOf(item archive.Item, after hlc.Timestamp) (command.Command, error) {
 		imported.Arguments = [][]byte{item.Name, item.Value}
 		return imported, nil
 	}
+	if item.InParts() { // to which the restore has added the last stamp of each part
+		imported.Operation, imported.Arguments = command.ImportParts, bytes.Fields(item.Value)
+		if count := len(imported.Arguments); count == 0 || count%2 != 0 {
+			return imported, fmt.Errorf("the key %.64q has malformed deadlines", item.Key)
+		}
+		return imported, nil
+	}
 	milliseconds, err := strconv.ParseUint(string(item.Value), 10, 64)
 	if err != nil {
 		return imported, fmt.Errorf("the key %.64q has a malformed deadline", item.Key)
@@ -105,7 +112,7 @@ func importOf(item archive.Item, after hlc.Timestamp) (command.Command, error) {
 
 // continues reports whether two commands import cells of the same key.
 func continues(first, next *command.Command) bool {
-	return first.Operation == next.Operation && next.Operation != command.ImportDeadline && bytes.Equal(first.Key, next.Key)
+	return first.Operation == next.Operation && !next.Operation.ImportsDeadlines() && bytes.Equal(first.Key, next.Key)
 }
 
 // ClaimKey exists while a restore writes to the cluster. Two that each found the cluster empty would otherwise mix their backups.

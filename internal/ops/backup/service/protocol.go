@@ -58,7 +58,21 @@ type Message struct {
 	Renewed hlc.Timestamp
 	// PageBytes asks a Read for a larger page than the usual.
 	PageBytes int
+	// Parts says what a Read does with a key whose parts go at different times.
+	Parts Parts
 }
+
+// Parts is one of these. An earlier release asks for the first, and gives it whatever is asked.
+type Parts uint8
+
+const (
+	// AsOne gives the whole key the last of its deadlines.
+	AsOne Parts = iota
+	// EachPart keeps them apart, as archive.Item.OfPart says.
+	EachPart
+	// LastingPart is AsOne, unless one part has no deadline. It then gives only that, after an item with all the deadlines.
+	LastingPart
+)
 
 // Encode returns the message as one word of a command, or as a reply.
 func (m Message) Encode() string {
@@ -75,6 +89,7 @@ func (m Message) Encode() string {
 	after.Bool(m.MayAbstain)
 	after.Stamp(m.Renewed)
 	after.Count(m.PageBytes)
+	after.Byte(byte(m.Parts))
 	var whole strings.Builder
 	whole.Grow(len(before.Bytes) + len(m.Data) + len(after.Bytes))
 	whole.Write(before.Bytes)
@@ -86,12 +101,15 @@ func (m Message) Encode() string {
 // Decode reads what Encode wrote. The message shares its memory.
 func Decode(encoded []byte) (Message, error) {
 	r := wire.NewReader(encoded)
-	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}, false, 0, 0}
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}, false, 0, 0, AsOne}
 	if r.More() { // earlier releases send no more, and ignore the rest
 		m.Until, m.Enough, m.MayAbstain, m.Renewed = r.Stamp(), r.Vector(), r.Bool(), r.Stamp()
 	}
 	if r.More() {
 		m.PageBytes = int(min(r.Uint(), mostPageBytes))
+	}
+	if r.More() {
+		m.Parts = Parts(r.Byte())
 	}
 	return m, r.Err()
 }

@@ -165,6 +165,7 @@ func (s *Service) read(request Message) (reply Message, err error) {
 		if found.watch == nil {
 			return errUnwatched
 		}
+		found.snapshot.parts = request.Parts
 		reply.Data, reply.Place = found.snapshot.ahead.take(found.snapshot, pageRequest{request.Place, max(pageBytes, request.PageBytes)})
 		return nil
 	})

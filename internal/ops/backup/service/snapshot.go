@@ -21,7 +21,10 @@ type snapshot struct {
 	cancels    bool
 	changeover table.Changeover
 
-	ahead readAhead
+	parts Parts
+	// parted is of the last key with leases that a page has had, which may go on for many pages.
+	parted partedKey
+	ahead  readAhead
 }
 
 type placed struct {
@@ -69,12 +72,16 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 			plain = found
 			cover = plain.Cell.Cover()
 		}
+		if plain.Cell.Leased() && strings.HasPrefix(found.place, plain.place) && s.partsOf(plain).apart(s.parts) {
+			page = s.parted.appendItems(page, found, s.parts)
+			return true
+		}
 		if plain.Cell.HasHadDeadline() && strings.HasPrefix(found.place, plain.place) {
 			found.Cell = found.Cell.Merge(found.Cell.Remnant(plain.Cell)).Shown(&cover.From)
 		}
 		deadline := found.Cell.Deadline()
 		if found.Cell.Leased() {
-			if end := s.lastEnd(plain); end != 0 && end != hlc.Never {
+			if end := s.partsOf(plain).last(); end != 0 && end != hlc.Never {
 				page = page.Append(archive.DeadlineItem(found.key, end))
 			}
 		} else if deadline.Pending() && deadline.Phase != cell.Cancelled && s.expires(found, deadline.At) {
@@ -105,20 +112,6 @@ func (s *snapshot) plainAt(from string) (plain placed) {
 		return false
 	})
 	return plain
-}
-
-// lastEnd returns when the last of what a key shows will go, given its plain cell, or zero if it shows nothing.
-// A backup has one deadline for each key, so a key that goes in parts is restored whole, and none of it goes early.
-func (s *snapshot) lastEnd(plain placed) hlc.Timestamp {
-	ends := plain.Cell.Ends(true)
-	s.cells(plain.place, func(found placed) bool {
-		inKey := strings.HasPrefix(found.place, plain.place)
-		if inKey {
-			ends.Add(found.Cell)
-		}
-		return inKey && ends.Last != hlc.Never
-	})
-	return ends.Last
 }
 
 // expires reports whether a key, given its plain cell, has live cells and none that outlives its deadline.
