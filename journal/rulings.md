@@ -49,3 +49,12 @@ The counts are of random histories.
 - A log's first addition after another log's first `EXPIRE` goes through a key of up to 1,024 elements, to learn whether it has writes that the `EXPIRE` may not have seen.
   A larger key's vector stands in for that in a region. It can name a mark or a cause, so there an addition that races a `DEL` can be kept with no TTL.
 - More comes back after a cut. A choice is for all since the last end that its log has seen, so it also brings back lives that began and ended on the other side. That was already so for a key whose tombstones were gone.
+
+## What rulings do not mend
+
+Both of these keep data too long, and neither was attempted in code.
+
+- **F5v: a limiter's count never expires** if its second `INCR` comes after a deadline that has yet to arrive. That `INCR` could be given the TTL's length. But the same two commands are also
+  a counter whose key expired and was begun again with no TTL, which is just what one server would have stored. To expire it would destroy an acknowledged write that was told of no TTL, against rule 3.
+- **N7: a running total is not split at a deadline that its log had not heard of.** That takes the total as of the deadline, which is known only later. So each increment of every counter would have
+  to be kept until the horizon, with or without a TTL, and that has no bound in a cut. Thinned steps would bound it, but make every `INCR` larger, and still count too much.

@@ -75,7 +75,7 @@ func TestTheRowsAreConsistent(t *testing.T) {
 // A row whose arguments or operands do not match its parser would work until a request was forwarded or logged.
 func TestWhateverIsParsedSurvivesEncoding(t *testing.T) {
 	reached := map[Operation]bool{
-		Import: true, ImportDeadline: true, ImportMembers: true, LapseReservations: true, ImportReservations: true,
+		Import: true, ImportDeadline: true, ImportParts: true, ImportMembers: true, LapseReservations: true, ImportReservations: true,
 		WriteTransaction: true, ReadTransaction: true, GetWatch: true, // see transaction_test.go
 		ScriptWrites: true, ScriptReads: true, // see script_test.go
 	}

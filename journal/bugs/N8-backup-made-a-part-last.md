@@ -1,0 +1,18 @@
+# N8: A backup or an export made the expiring part of a key last for good
+
+**Found by** an independent test of leases, as 2 keys of 400 that had a TTL before a backup and none after it. A review of the known bugs found the cause.
+
+**Cause.** Concurrent writes can leave a key in parts with different deadlines. A backup had room for one, and gave the last.
+
+**Fix** (version 6, and format 4 of backups). Each item says which part it is in, and a count that is itself in parts becomes a value and some increments. A restore imports the parts in the
+order in which they go, so that each has a stretch of stamps, and then gives each stretch its deadline in one write. A backup with no such key keeps its earlier format.
+An export's file is read by ordinary commands, which cannot make parts. So it has only the part with no deadline, and names the key, as it does one with two types.
+
+**What failed.** A restored value is a `SET`, whose own lease had no end and covered the whole key. It now gets its part's deadline.
+
+**What stays.** A key keeps three deadlines, so some of a fourth part go late. A member of a sorted set lasts with all of its score for as long as any of that does.
+And the next addition in the home region repeats the longest lease for all of that region's writes, which after a restore are the whole key.
+
+**Cost.** A backup goes through the whole of a key with leases, where it could stop at the first lasting write. A restore of such a backup reads it once more for each later part.
+
+**Test.** `TestEachPartOfAKeyKeepsItsDeadlineThroughABackupAndAnExport`.
