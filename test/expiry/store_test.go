@@ -122,7 +122,7 @@ func (c *keyCopy) write(now moment, line string) history.Reply {
 	writer := evaluate.Writer{Version: c.version, Horizon: c.horizon.stamp()}
 	by := cell.Author{Origin: c.origin, Stamp: now.stamp()}
 	for more := true; more; by.Stamp++ {
-		parts, _ := writer.BeforeWrite(c.record, parsed, evaluate.Moment{Stamp: by.Stamp, Passed: by.Stamp, Heard: hlc.Max})
+		parts, _ := writer.BeforeWrite(c.record, parsed, evaluate.Moment{Stamp: by.Stamp, Passed: by.Stamp, Heard: evaluate.CaughtUp})
 		more = c.commit(by.Stamp, parts)
 	}
 	parts, reply := writer.Write(c.record, parsed, by)

@@ -11,7 +11,7 @@ import (
 
 // settleDeadline merges whatever must come before a write to a key (see evaluate/expiry.go). The clock must be at a
 // stamp that nothing has used, and is left at one, which the write must take.
-func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard hlc.Timestamp) (settled bool) {
+func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard evaluate.Heard) (settled bool) {
 	passed := m.reading.Earliest
 	if m.version < version.Fourth {
 		passed = m.clock.Add(-regional.LeaseLength)

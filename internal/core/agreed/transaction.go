@@ -82,7 +82,7 @@ type transaction struct {
 
 // transact returns nil if the transaction has done nothing and must be sent again. The outcome then says why.
 // The clock must be at a stamp that nothing has used.
-func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, shown shownKeys) []byte {
+func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, shown shownKeys, heard evaluate.Heard) []byte {
 	steps := c.Steps()
 	t := transaction{machine: m, inHand: inHand, keys: c.KeysOf(steps), token: token}
 	t.end = m.clock + t.span(c, steps)
@@ -117,7 +117,7 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 			return nil
 		}
 	}
-	if !timeless && !t.settleDeadlines(steps[0]) {
+	if !timeless && !t.settleDeadlines(steps[0], heard) {
 		return nil
 	}
 	journaled := m.journal.Last()
@@ -180,15 +180,17 @@ func (t *transaction) noteSize(key []byte, record *table.Record) {
 }
 
 // settleDeadlines is settleDeadline for every key, before the first step.
-// Transactions came with leases, under which no strong write waits to hear of an extension.
-func (t *transaction) settleDeadlines(first command.Step) (settled bool) {
+func (t *transaction) settleDeadlines(first command.Step, heard evaluate.Heard) (settled bool) {
+	if t.machine.version < version.Sixth {
+		heard = evaluate.CaughtUp // and its coordinator holds it back instead
+	}
 	for index, key := range t.keys {
 		opening := &command.Command{Operation: command.Persist, Key: key}
 		if index == 0 {
 			opening = t.opening(first)
 		}
 		record := t.inHand.turnTo(key)
-		if !t.machine.settleDeadline(record, opening, 0) {
+		if !t.machine.settleDeadline(record, opening, heard) {
 			return false
 		}
 		t.members[index] = memberOf(key, record)
@@ -209,7 +211,7 @@ func (t *transaction) opening(first command.Step) *command.Command {
 // lifetime returns that for a write at the present stamp. Its deadline has either surely come, or is after the end.
 func (t *transaction) lifetime(asked command.Lifetime) command.Lifetime {
 	m := t.machine
-	given := asked.By(m.reading, m.clock)
+	given := evaluate.Timed(asked, m.reading, m.clock, m.version)
 	deadline := given.End(m.clock)
 	if given.Ends() && given.Milliseconds > 0 && m.reading.Earliest < deadline && deadline <= t.end {
 		given.Milliseconds += int64(t.end-deadline)/1000 + 1
@@ -225,7 +227,7 @@ func (t *transaction) run(record *table.Record, c *command.Command) []byte {
 	m.clock++
 	c.Lifetime = t.lifetime(c.Lifetime)
 	// No deadline falls within the transaction, so this cannot fail. If it did, to stop the process would stop the shard.
-	if !m.settleDeadline(record, c, 0) {
+	if !m.settleDeadline(record, c, evaluate.CaughtUp) {
 		m.outcome = Outcome{}
 		return replyStepWaited
 	}

@@ -266,7 +266,7 @@ func run(t *testing.T, record *table.Record, by cell.Author, text string) string
 	if parsed.Operation.Writes() {
 		var writer evaluate.Writer
 		for ; ; by.Stamp++ {
-			before, _ := writer.BeforeWrite(record, &parsed, evaluate.Moment{Stamp: by.Stamp, Passed: by.Stamp, Heard: hlc.Max})
+			before, _ := writer.BeforeWrite(record, &parsed, evaluate.Moment{Stamp: by.Stamp, Passed: by.Stamp, Heard: evaluate.CaughtUp})
 			if !record.Merge(before, hlc.Vector{}) {
 				break
 			}

@@ -108,7 +108,7 @@ func (k lostKey) owesRedo(t *testing.T) bool {
 
 // redo reports false if the key is left as it is.
 func (k lostKey) redo(t *testing.T) bool {
-	now := evaluate.Moment{Stamp: redoTime, Passed: redoTime, Heard: redoTime}
+	now := evaluate.Moment{Stamp: redoTime, Passed: redoTime, Heard: evaluate.Heard(redoTime)}
 	may, fills := evaluate.MayRedo(k.kept, k.lost, 0, now)
 	var writer evaluate.Writer
 	for fills {

@@ -223,7 +223,7 @@ func (p *keyPlay) look(origin cell.Origin) *deed {
 func (p *keyPlay) write(d *deed, line string) (reply string) {
 	record, c := p.copies[d.by.Origin], p.parse(line)
 	for more := true; more; d.by.Stamp++ {
-		parts, _ := p.writer.BeforeWrite(record, c, evaluate.Moment{Stamp: d.by.Stamp, Passed: d.by.Stamp, Heard: hlc.Max})
+		parts, _ := p.writer.BeforeWrite(record, c, evaluate.Moment{Stamp: d.by.Stamp, Passed: d.by.Stamp, Heard: evaluate.CaughtUp})
 		more = p.commit(d, parts)
 	}
 	parts, encoded := p.writer.Write(record, c, d.by)

@@ -5,6 +5,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -18,19 +19,34 @@ func Lapse(passed hlc.Timestamp, keys ...[]byte) []byte {
 	return encodeKeys(lapseCommand, passed, keys)
 }
 
-// RetractRemnants encodes the command that retracts the remnants of some keys, given a time as for WithHeard.
+// RetractRemnants encodes the command that retracts the remnants of some keys, given a time as in evaluate.Heard.
 func RetractRemnants(heard hlc.Timestamp, keys ...[]byte) []byte {
 	return encodeKeys(retractRemnantsCommand, heard, keys)
 }
 
-// WithHeard adds to a command from Write the time up to which the region shows every write of the others that are in
-// reach. The cluster must be at version.Fourth, unless that is zero.
-func WithHeard(write []byte, heard hlc.Timestamp) []byte {
+// WithHeard adds to a command from Write what its region has heard. The usual case takes no room, and DecodeHeard knows
+// which that is: nothing before leases, and CaughtUp under them.
+func WithHeard(write []byte, heard evaluate.Heard, active version.Number) []byte {
 	w := wire.Writer{Bytes: write}
-	if heard != 0 {
-		w.Stamp(heard)
+	if heard != usuallyHeard(active) {
+		w.Stamp(max(heard.Through(), 1))
 	}
 	return w.Bytes
+}
+
+// DecodeHeard reads what WithHeard added, in a log of some version.
+func DecodeHeard(r *wire.Reader, active version.Number) evaluate.Heard {
+	if r.More() {
+		return evaluate.Heard(r.Stamp())
+	}
+	return usuallyHeard(active)
+}
+
+func usuallyHeard(active version.Number) evaluate.Heard {
+	if active >= version.Leases {
+		return evaluate.CaughtUp
+	}
+	return 0
 }
 
 // Reclaim encodes the command that reclaims those of some keys that have lapsed, and have had no write after a time.
@@ -126,7 +142,7 @@ func (m *Machine) reclaimKey(record *table.Record, key []byte, through hlc.Times
 
 // settleDeadline commits whatever must come before a client's write to a key, and returns the author of that write.
 // It reports false if it has refused the write instead.
-func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard hlc.Timestamp) (author cell.Author, settled bool) {
+func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard evaluate.Heard) (author cell.Author, settled bool) {
 	m.writer.Version, m.writer.Horizon = m.version, m.data.horizon
 	for {
 		author = m.streams.author(record.Vector())

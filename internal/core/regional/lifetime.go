@@ -15,7 +15,7 @@ func (m *Machine) timeLifetime(record *table.Record, c *command.Command) (ready 
 	}
 	stamp := m.streams.author(record.Vector()).Stamp
 	if c.Operation != command.ImportDeadline { // whose date is by the cluster's time already
-		c.Lifetime = c.Lifetime.By(m.reading, stamp)
+		c.Lifetime = evaluate.Timed(c.Lifetime, m.reading, stamp, m.version)
 	}
 	return evaluate.Premature(record, c.Lifetime, stamp, m.reading.Earliest) == 0 && evaluate.Doubtful(record, m.reading, m.version) == 0
 }

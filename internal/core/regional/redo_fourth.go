@@ -108,7 +108,7 @@ func (m *Machine) redoKey(record *table.Record, key []byte) verdict {
 	author := m.streams.author(record.Vector())
 	may, fills := evaluate.MayRedo(record, old, author.Origin, evaluate.Moment{Stamp: author.Stamp, Passed: m.reading.Earliest})
 	if may && fills {
-		author, may = m.settleDeadline(record, &command.Command{Operation: command.Increment, Key: key}, m.Settled())
+		author, may = m.settleDeadline(record, &command.Command{Operation: command.Increment, Key: key}, evaluate.Heard(m.Settled()))
 	}
 	if !may {
 		return leftAside

@@ -27,7 +27,7 @@ func (r *Replica) withLinks(c *Call, write []byte) (encoded []byte, chained bool
 			r.fetchLinks(c.User, c.Chain[index:])
 			break
 		}
-		writes = append(writes, regional.WithHeard(regional.Write(&link, r.Peers.Version()), heard))
+		writes = append(writes, regional.WithHeard(regional.Write(&link, r.Peers.Version()), heard, r.Peers.Version()))
 	}
 	if len(writes) == 1 {
 		return write, false

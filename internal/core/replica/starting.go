@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // A replica that has just started first hears what was written while it was down. Otherwise a region that restarts would
@@ -15,7 +17,7 @@ import (
 //   - The leader's rounds, and readers at every level, go by markTime.
 //   - A write, at any level and in any place of a chain, takes heardWhileStarting to its log, which may turn it back.
 //   - A publication or a bundle marks its keys by the log's own clock, so it is held back before it is submitted.
-//     So is a transaction.
+//     So is a transaction before version.Sixth, whose log takes no notice of what it has heard.
 
 // markTime returns the time up to which deadlines may be marked.
 func (l *listener) markTime() hlc.Timestamp {
@@ -38,12 +40,12 @@ func (l *listener) starting() bool {
 	return l.markTime() < now
 }
 
-// heardWhileStarting is what a write tells its log under leases. It is zero unless markTime holds marks back.
-func (l *listener) heardWhileStarting(c *Call) hlc.Timestamp {
+// heardWhileStarting is what a write tells its log under leases.
+func (l *listener) heardWhileStarting(c *Call) evaluate.Heard {
 	if !l.starting() {
-		return 0
+		return evaluate.CaughtUp
 	}
-	return max(c.heard, l.markTime(), 1)
+	return evaluate.Heard(max(c.heard, l.markTime()))
 }
 
 // mayMissExtension reports whether a log may soon reach a key's deadline, though that may have been extended while this replica was down.
@@ -59,7 +61,7 @@ func (l *listener) mayMissExtension(key []byte, soon time.Duration) bool {
 
 // holdsTransaction reports whether a call is a transaction that must wait until the replica is no longer starting.
 func (l *listener) holdsTransaction(c *Call) bool {
-	if !c.Operation.IsTransaction() || !c.Operation.Writes() {
+	if !c.Operation.IsTransaction() || !c.Operation.Writes() || l.Peers.Version() >= version.Sixth {
 		return false
 	}
 	missed := func(key []byte) bool { return l.mayMissExtension(key, c.Deadline-l.Clock.Elapsed()) }

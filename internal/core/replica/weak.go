@@ -375,7 +375,7 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 	}
 	deadline := r.attemptDeadline(c, r.regionalLog, 10*regionalHeartbeat)
 	write := regional.Write(c.Request, r.Peers.Version())
-	write = regional.WithHeard(write, r.listener.heardForWrite(c, held))
+	write = regional.WithHeard(write, r.listener.heardForWrite(c, held), r.Peers.Version())
 	write, chained := r.withLinks(c, write)
 	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
 		write = regional.AcrossGaps(opened, write)
