@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -64,7 +65,7 @@ func (s *shop) encode(line string) []byte {
 	if err != nil {
 		s.t.Fatal(line, err)
 	}
-	return Execute(&command.Request{Command: parsed}, Offer{Delta: cell.Delta{Key: parsed.Key}}, 0, Barrier{Epoch: 1}, version.Newest)
+	return Execute(&command.Request{Command: parsed}, Offer{Delta: cell.Delta{Key: parsed.Key}, Heard: evaluate.CaughtUp}, 0, Barrier{Epoch: 1}, version.Newest)
 }
 
 func (s *shop) ask(line string) string {

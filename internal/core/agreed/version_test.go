@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/version"
@@ -21,7 +22,7 @@ func TestWhatTheLogsVersionLacksIsRefused(t *testing.T) {
 	request := &command.Request{Command: command.Command{Operation: command.Delete, Key: []byte("k")}}
 	var own wire.Writer
 	request.Command.Encode(&own)
-	unknownOperation := Execute(request, Offer{}, 0, Barrier{Epoch: 1}, version.Newest)
+	unknownOperation := Execute(request, Offer{Heard: evaluate.CaughtUp}, 0, Barrier{Epoch: 1}, version.Newest)
 	unknownOperation[len(unknownOperation)-len(own.Bytes)] = 0xf0
 	for _, encoded := range [][]byte{nil, {settleCommand}, {0xf0, 1}, unknownOperation} {
 		if err := m.Apply(encoded); err == nil || !m.Outcome().Refused {

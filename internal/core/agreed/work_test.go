@@ -77,7 +77,7 @@ func (l *timedLog) apply(request *command.Request, offered ...cell.Part) []byte 
 	var w wire.Writer
 	Preamble(&w, l.now, 0, hlc.Reading{Earliest: l.now, Latest: l.now, Sure: true})
 	l.Begin(0, w.Bytes)
-	l.Apply(Execute(request, Offer{Delta: cell.Delta{Key: request.Key, Parts: offered}}, 0, Barrier{Epoch: 1}, l.version))
+	l.Apply(Execute(request, Offer{Delta: cell.Delta{Key: request.Key, Parts: offered}, Heard: evaluate.CaughtUp}, 0, Barrier{Epoch: 1}, l.version))
 	if request.Operation.Writes() {
 		return l.Outcome().Reply
 	}
