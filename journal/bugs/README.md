@@ -158,6 +158,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F5v: A key that both sides left to expire never does](F5v-cancelled-into-no-deadline.md)
 - [F5w: A heal took writes by a deadline that never came](F5w-marked-in-a-backlog.md)
 - [F5x: An expired field returned if another log had set its deadline](F5x-first-deadline-bound-one-origin.md)
+- [X6: A TTL that was set just after a change of leader was up to 200 ms too long](X6-ttl-late-after-a-handover.md)
 - [N8: A backup or an export made the expiring part of a key last for good](N8-backup-made-a-part-last.md)
 - [N1: A deadline that a DEL had removed in time took a field](N1-removed-deadline-took-a-field.md)
 - [X2: The later of two concurrent TTLs did not always decide](X2-later-choice-did-not-decide.md)

@@ -10,6 +10,7 @@ and every path that had sent zero to be safe went on sending it. Publications an
 
 **Fix** (no new version). Strong writes and every link of a chain now say how far they have heard. The logs of version 5 ignore that for a transaction or a publication,
 so those wait before they are submitted, if a deadline from before the restart could come while they are on their way. All of it is in `replica/starting.go`.
+From version 6 the log checks a transaction itself. What a region has heard is now an `evaluate.Heard`, whose zero always means that the write waits.
 
 **What failed.** The first script slowed the links to make a backlog, which starved the strong log too. It now loses only the frames of one large write.
 
