@@ -181,7 +181,7 @@ func (t *transaction) noteSize(key []byte, record *table.Record) {
 
 // settleDeadlines is settleDeadline for every key, before the first step.
 func (t *transaction) settleDeadlines(first command.Step, heard evaluate.Heard) (settled bool) {
-	if t.machine.version < version.Sixth {
+	if checks := t.machine.version >= version.Sixth; !checks {
 		heard = evaluate.CaughtUp // and its coordinator holds it back instead
 	}
 	for index, key := range t.keys {
