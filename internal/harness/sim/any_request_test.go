@@ -99,7 +99,11 @@ func (p *speller) spell(syntax command.Syntax) (words [][]byte) {
 func (p *speller) spellTransaction() [][]byte {
 	words, key := [][]byte{[]byte("ATOMIC")}, []byte(p.word("key"))
 	for steps := 1 + p.Random.IntN(8); steps > 0; {
-		step := p.spell(pick(p.Random, command.Syntaxes...))
+		syntax := pick(p.Random, command.Syntaxes...)
+		if syntax.Operation.IsTransaction() { // it would be spelt as ATOMIC, which is no step, and that recursion need never end
+			continue
+		}
+		step := p.spell(syntax)
 		if step[1] = key; len(key) < 10 && len(key) > 0 && p.Random.IntN(3) == 0 {
 			step[1] = []byte(twinOf(string(key)))
 		}
