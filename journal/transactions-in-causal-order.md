@@ -40,6 +40,12 @@ Only the last was built. The others were reasoned through.
 The first turns went to whichever region fell short while the keys were free. With sellers, buyers and transactions in all three regions, `ap` waited for over a second,
 and got `BEHIND`. Turns now go to the region that has wanted one for longest.
 
+An independent test then found two more faults in them, on real processes.
+
+- **Any transaction of a region ended its turn.** Checkouts on the hot key did so within milliseconds, and a fifth of the transactions that needed a turn got `BEHIND`.
+  A turn now belongs to one call, and lets only its region's other repeats through.
+- **A call that had run out of time left its turn standing.** One reader with a timeout of 250 ms held up all sales of a hot key for 0.6 s, again and again. A transaction now says for how long it can still try.
+
 ## What it costs
 
 These are from the simulator, which charges nothing for work.
@@ -50,7 +56,9 @@ These are from the simulator, which charges nothing for work.
 | A listing and price that change about every 10 ms in one region, and two clients of transactions in others | Each client got 9 to 14 answers a second. |
 | The same with sellers, buyers and transactions in all three regions | Each got 2 to 5 a second. |
 
-During a turn, other regions' strong requests for those keys wait, for at most 0.6 s. A transaction's entry grows by its keys' names and about 26 bytes for each.
+On real processes, with 8 to 60 clients a region all on one hot key and one busy weak key, the first turns left about 35% of version 5's rate. That was not measured again.
+
+During a turn, other strong requests for those keys wait, for at most 0.6 s. A transaction's entry grows by its keys' names and about 26 bytes for each.
 A replica that coordinates or leads such transactions decodes each record of its streams once more, and keeps at most 16,384 hashes for each.
 
 At version 5 a transaction that writes is not judged, and a read gets no turn, so it may be refused on such keys.

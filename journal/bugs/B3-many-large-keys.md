@@ -5,11 +5,13 @@ No region served a write for 1.4 to 3.5 s.
 
 **Cause.** The coordinator compared and encoded all the keys in one event, and every replica merged them in one entry.
 
-**Fix.** If the keys beside the largest take over 4 MiB of effort to compare, they are first merged a few at a time, by strong reads of their own. Those pay rations like any others.
+**Fix.** If the keys beside the largest differ in size by over 8 MiB of effort, or take over 64 MiB to compare, they are first merged a few at a time, by strong reads of their own. Those pay rations like any others.
 What a refused transaction has merged stays merged, so its repeat goes on from there. If over 64 MiB differ again after that pass, it gets `OVERLOADED`.
+
+**What failed.** The first rule went only by the effort to compare, which is the whole key as soon as one member differs. An independent test found that a transaction on ten busy sets was then refused every time.
 
 On real processes the longest wait of another client fell to 0.3 s, on crowded cores.
 
-**Cost.** The first transaction on such keys takes a round trip for each few of them.
+**Cost.** The first transaction on such keys takes a round trip for each few of them. One on more than about twenty busy sets of 10,000 members is always refused, where it used to stop the lane.
 
-**Test.** `TestATransactionMergesManyLargeKeysAFewAtATime`.
+**Test.** `TestATransactionMergesManyLargeKeysAFewAtATime` and `TestATransactionOnSomeBusySetsIsAnswered`.

@@ -2,6 +2,7 @@ package agreed
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -19,6 +20,27 @@ type Coverage struct {
 	// Shown is a past. Every write whose vector is within it is covered.
 	Shown hlc.Vector
 	Keys  []CoveredKey
+	Retry Retry
+}
+
+// Retry tells the leader what a transaction will do if it falls short. The log takes no notice of it.
+type Retry struct {
+	// Call is the same in all of the transaction's attempts, and seldom in another's.
+	Call uint64
+	// Within is for how long it may still be offered again.
+	Within time.Duration
+	// Repeated means that it has fallen short before.
+	Repeated bool
+}
+
+func (retry Retry) encode(w *wire.Writer) {
+	w.Uint(retry.Call)
+	w.Uint(uint64(max(retry.Within, 0).Milliseconds()))
+	w.Bool(retry.Repeated)
+}
+
+func decodeRetry(r *wire.Reader) Retry {
+	return Retry{r.Uint(), time.Duration(r.Uint()) * time.Millisecond, r.Bool()}
 }
 
 // CoveredKey adds that all of a key's writes are covered which each origin stamped up to Through, whatever they depend on.
@@ -37,6 +59,7 @@ func (c *Coverage) Before(several []byte) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, c.Size()+len(several))}
 	w.Byte(coveredCommand)
 	w.Vector(c.Shown)
+	c.Retry.encode(&w)
 	w.Count(len(c.Keys))
 	for _, covered := range c.Keys {
 		w.Blob(covered.Key)
@@ -49,7 +72,7 @@ func (c *Coverage) Before(several []byte) []byte {
 // Size bounds what Before adds to a command.
 func (c *Coverage) Size() int {
 	const mostNumberBytes = binary.MaxVarintLen64
-	size := (hlc.Regions + 1) * mostNumberBytes
+	size := (hlc.Regions + 4) * mostNumberBytes
 	for _, covered := range c.Keys {
 		size += len(covered.Key) + mostNumberBytes + throughBytes
 	}
@@ -67,15 +90,15 @@ func encodeThrough(w *wire.Writer, through hlc.Vector) {
 
 func decodeThrough(r *wire.Reader) hlc.Vector { return hlc.Vector{r.Stamp(), r.Stamp(), r.Stamp()} }
 
-// eachCovered reads a coverage, and returns its Shown. It visits each key with the bytes of its Through.
-func eachCovered(r *wire.Reader, visit func(key, through []byte)) (shown hlc.Vector) {
-	shown = r.Vector()
+// eachCovered reads a coverage, and returns all of it but its keys. It visits each with the bytes of its Through.
+func eachCovered(r *wire.Reader, visit func(key, through []byte)) (shown hlc.Vector, retry Retry) {
+	shown, retry = r.Vector(), decodeRetry(r)
 	for keys := r.Count(); keys > 0 && r.Err() == nil; keys-- {
 		if key, through := r.Blob(), r.Take(throughBytes); r.Err() == nil {
 			visit(key, through)
 		}
 	}
-	return shown
+	return shown, retry
 }
 
 func skipCoverage(r *wire.Reader) { eachCovered(r, func(_, _ []byte) {}) }
@@ -90,12 +113,12 @@ func RaiseCoverage(encoded []byte, raise func(CoveredKey) hlc.Vector) {
 	}
 }
 
-// KeysOf visits those of an encoded strong operation, and reports whether it has a coverage.
-func KeysOf(encoded []byte, visit func(key []byte)) (covered bool) {
+// KeysOf visits those of an encoded strong operation, and reports whether it has fallen short before.
+func KeysOf(encoded []byte, visit func(key []byte)) (repeated bool) {
 	switch r := wire.NewReader(encoded); r.Byte() {
 	case coveredCommand:
-		eachCovered(r, func(key, _ []byte) { visit(key) })
-		return true
+		_, retry := eachCovered(r, func(key, _ []byte) { visit(key) })
+		return retry.Repeated
 	case executeCommand:
 		skipToOffered(r)
 		visit(cell.KeyOf(r))
@@ -120,7 +143,7 @@ func (m *Machine) applyCovered(r *wire.Reader) error {
 		return nil
 	}
 	var c Coverage
-	c.Shown = eachCovered(r, func(key, through []byte) {
+	c.Shown, c.Retry = eachCovered(r, func(key, through []byte) {
 		c.Keys = append(c.Keys, CoveredKey{key, decodeThrough(wire.NewReader(through))})
 	})
 	others := r.Blob()
@@ -131,7 +154,7 @@ func (m *Machine) applyCovered(r *wire.Reader) error {
 	}
 	if m.OnCoverage != nil {
 		operation := *r
-		m.OnCoverage(decodeBarrier(&operation).Region, c.Keys, !m.outcome.Uncovered)
+		m.OnCoverage(decodeBarrier(&operation).Region, &c, !m.outcome.Uncovered)
 	}
 	if m.outcome.Uncovered {
 		r.Rest()

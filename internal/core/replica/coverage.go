@@ -13,7 +13,7 @@ import (
 //  1. Usually the keys have had no weaker write meanwhile. The strong leader sees that in its own region's streams,
 //     which are as recent as the pasts that it has admitted, and raises the coverage. A read with no entry does so itself.
 //  2. A transaction that still falls short waits until its region has that past, and is offered again.
-//  3. Its region then has a turn on the keys, in which the leader admits nothing else that could raise their pasts (turns.go).
+//  3. It then has a turn on the keys, in which the leader admits little else that could raise their pasts (turns.go).
 //
 // Only the first bears on safety. See journal/transactions-in-causal-order.md.
 
@@ -26,6 +26,7 @@ func (r *Replica) coverageOf(c *Call) *agreed.Coverage {
 	}
 	shown, through := r.regional.Shown(r.closedLocally())
 	coverage := &agreed.Coverage{Shown: shown, Keys: make([]agreed.CoveredKey, 0, 1+len(c.otherKeys))}
+	coverage.Retry = agreed.Retry{Call: uint64(c.BeganAt), Within: c.lastAttempt() - r.Clock.Elapsed(), Repeated: c.fellShort}
 	for _, key := range c.keys() {
 		covered := agreed.CoveredKey{Key: key, Through: through}
 		covered.Through = r.quietThrough(covered) // which also has the streams indexed from now on

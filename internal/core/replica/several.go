@@ -181,45 +181,47 @@ func readEach(c *Call, keys [][]byte, start func(part *Call), next func(seen hlc
 }
 
 const (
-	// fewMerged is the effort of the keys that are merged together, beside one that is larger.
-	fewMerged = table.EntryEffort / 4
-	// mostCompared bounds what a transaction goes through in one event, if its keys differ again after they were merged.
+	// mostMerged is the effort of the keys that are merged together, beside one that is larger.
+	mostMerged = table.EntryEffort / 2
+	// mostCompared bounds what a transaction goes through in one event to find its offers.
 	mostCompared = 4 * table.EntryEffort
 )
 
 var errKeysKeepChanging = command.Errorf(command.Overloaded,
 	"too many of this transaction's keys are large and have recent weaker writes; retry, or use fewer of them")
 
-// mergesAhead reports whether a transaction has too much to compare and merge at once. Its keys are then merged a few
+// mergesAhead reports whether a transaction has too much to compare or to merge at once. Its keys are then merged a few
 // at a time, by strong reads of their own, and it is offered again. That is done once for each, since they may be busy.
 func (r *Replica) mergesAhead(c *Call) bool {
 	if len(c.otherKeys) == 0 {
 		return false
 	}
-	keys, total, largest := c.keys(), 0, 0
-	efforts := make([]int, len(keys))
+	keys := c.keys()
+	compared, merged := make([]int, len(keys)), make([]int, len(keys))
 	for index, key := range keys {
 		if ours, theirs := r.regional.Table().Known(key), r.agreed.Table().Known(key); !ours.SameElements(theirs) {
-			efforts[index] = ours.EffortToCompare(theirs)
+			compared[index], merged[index] = ours.EffortToCompare(theirs), ours.LeastEffortToMerge(theirs)
 		}
-		total += efforts[index]
-		largest = max(largest, efforts[index])
 	}
-	if total-largest <= fewMerged {
+	efforts, tooMuchToCompare := merged, besideLargest(compared) > mostCompared
+	if tooMuchToCompare {
+		efforts = compared
+	} else if besideLargest(merged) <= mostMerged {
 		return false
 	}
 	var batch [][]byte
 	through := c.mergedAhead
-	for effort := 0; through < len(keys) && effort < fewMerged; through++ {
-		if effort += efforts[through]; efforts[through] > 0 {
+	for effort := 0; through < len(keys) && effort < mostMerged; through++ {
+		if efforts[through] > lightBytes {
+			effort += efforts[through]
 			batch = append(batch, keys[through])
 		}
 	}
 	if len(batch) == 0 {
-		if total > mostCompared {
+		if tooMuchToCompare {
 			c.Fail(errKeysKeepChanging)
 		}
-		return total > mostCompared
+		return tooMuchToCompare
 	}
 	r.Counters["keys merged ahead of their transactions"] += uint64(len(batch))
 	readEach(c, batch, func(part *Call) {
@@ -233,9 +235,25 @@ func (r *Replica) mergesAhead(c *Call) bool {
 	return true
 }
 
-// serveAgain starts a call from the beginning, unless it is so late that a write might end in doubt.
+func besideLargest(efforts []int) int {
+	total := 0
+	for _, effort := range efforts {
+		total += effort
+	}
+	return total - slices.Max(efforts)
+}
+
+// lastAttempt returns when a call should no longer start again. A write that did might end in doubt.
+func (c *Call) lastAttempt() time.Duration {
+	if c.Operation.Writes() {
+		return c.lastStart()
+	}
+	return c.Deadline - c.Timeout/8
+}
+
+// serveAgain starts a call from the beginning, if it has time.
 func (r *Replica) serveAgain(c *Call, reason *command.Error) {
-	if r.Clock.Elapsed() >= c.lastStart() {
+	if r.Clock.Elapsed() >= c.lastAttempt() {
 		c.Fail(reason)
 	} else if !r.Serve(c) {
 		c.Reroute(c, reason)

@@ -9,14 +9,14 @@ import (
 )
 
 // longestTurn is enough for two more attempts from the furthest region, since the entries that were on their way when
-// the turn began can spoil one. It matters only if the coordinator has gone.
-const longestTurn = 600 * time.Millisecond
+// the turn began can spoil one. A transaction that has less than shortestTurn left could make no use of any.
+const longestTurn, shortestTurn = 600 * time.Millisecond, 250 * time.Millisecond
 
 // mostTurns bounds the keys that have any. A transaction that gets none is only likelier to fall short again.
 const mostTurns = 1 << 12
 
-// turns has the keys that the strong leader keeps for one region's transactions, so that their pasts stand still.
-// They are not in the log's state.
+// turns has the keys that the strong leader keeps for a transaction that has fallen short, so that their pasts stand
+// still. The others of its region that have fallen short share its turn. Turns are not in the log's state.
 //
 // The region that has wanted a turn for longest gets the next, or the nearest would get them all. It begins only when
 // that region falls short again, so whatever waited during the last turn is admitted in between.
@@ -26,20 +26,23 @@ type turns struct{ byKey map[string]*[hlc.Regions]turn }
 type turn struct {
 	wantedSince, until time.Duration
 	begun              bool
+	// call is the transaction that began it, or last wanted it. Only that ends it, or any other on the hot key would.
+	call uint64
 }
 
 // end is for a transaction whose coverage has sufficed.
-func (t *turns) end(region hlc.Region, keys []agreed.CoveredKey) {
-	for _, each := range keys {
-		if all := t.byKey[string(each.Key)]; all != nil {
+func (t *turns) end(region hlc.Region, c *agreed.Coverage) {
+	for _, each := range c.Keys {
+		if all := t.byKey[string(each.Key)]; all != nil && all[region].call == c.Retry.Call {
 			all[region] = turn{}
 		}
 	}
 }
 
 // want is for one that has fallen short. It gets all of its keys or none, or two regions could each hold one that the other needs.
-func (t *turns) want(region hlc.Region, keys []agreed.CoveredKey, now time.Duration) {
-	if len(t.byKey)+len(keys) > mostTurns {
+func (t *turns) want(region hlc.Region, c *agreed.Coverage, now time.Duration) {
+	keys := c.Keys
+	if len(t.byKey)+len(keys) > mostTurns || c.Retry.Within < shortestTurn {
 		return
 	}
 	if t.byKey == nil {
@@ -66,7 +69,7 @@ func (t *turns) want(region hlc.Region, keys []agreed.CoveredKey, now time.Durat
 	}
 	for _, each := range keys {
 		if own := &t.byKey[string(each.Key)][region]; !own.begun {
-			*own = turn{wantedSince: since, until: now + longestTurn, begun: since <= rivalSince}
+			*own = turn{wantedSince: since, until: now + min(longestTurn, c.Retry.Within), begun: since <= rivalSince, call: c.Retry.Call}
 		}
 	}
 }
@@ -77,14 +80,14 @@ func (t *turns) admit(operation []byte, region hlc.Region) bool {
 		return true
 	}
 	var holders [hlc.Regions]bool
-	isTransaction := agreed.KeysOf(operation, func(key []byte) {
+	repeated := agreed.KeysOf(operation, func(key []byte) {
 		if all := t.byKey[string(key)]; all != nil {
 			for holder := range all {
 				holders[holder] = holders[holder] || all[holder].begun
 			}
 		}
 	})
-	if isTransaction {
+	if repeated {
 		holders[region] = false
 	}
 	return !slices.Contains(holders[:], true)
@@ -104,11 +107,11 @@ func (t *turns) expire(now time.Duration) {
 }
 
 // noteCoverage is told how the strong log has judged each coverage.
-func (r *Replica) noteCoverage(origin hlc.Region, keys []agreed.CoveredKey, covered bool) {
+func (r *Replica) noteCoverage(origin hlc.Region, c *agreed.Coverage, covered bool) {
 	switch {
 	case covered:
-		r.turns.end(origin, keys)
+		r.turns.end(origin, c)
 	case r.strongLog.Leads():
-		r.turns.want(origin, keys, r.Clock.Elapsed())
+		r.turns.want(origin, c, r.Clock.Elapsed())
 	}
 }

@@ -199,19 +199,24 @@ func TestATransactionsWritesDependOnAllThatItRead(t *testing.T) {
 	})
 }
 
+// fillSets writes them causally in us, and returns the steps that read their sizes.
+func (s scene) fillSets(sets, members int) (lines []string) {
+	for set := range sets {
+		words := []string{"SADD", fmt.Sprint("{shop}", set)}
+		for member := range members {
+			words = append(words, fmt.Sprint(member))
+		}
+		s.expect(s.raw(s.in(us)[0], causal, words...).Error == nil, "a set is not written")
+		lines = append(lines, fmt.Sprint("SCARD {shop}", set))
+	}
+	return lines
+}
+
 func TestATransactionMergesManyLargeKeysAFewAtATime(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
-		const sets, members = 20, 10000
+		const sets, members = 40, 10000
 		s.Sleep(4 * time.Second)
-		var lines []string
-		for set := range sets {
-			words := []string{"SADD", fmt.Sprint("{shop}", set)}
-			for member := range members {
-				words = append(words, fmt.Sprint(member))
-			}
-			s.expect(s.raw(s.in(us)[0], causal, words...).Error == nil, "a set is not written")
-			lines = append(lines, fmt.Sprint("SCARD {shop}", set))
-		}
+		lines := s.fillSets(sets, members)
 		mergedAt := func() (merged int) {
 			s.in(us)[0].Visit(func(n *node.Node) {
 				for set := range sets {

@@ -53,6 +53,11 @@ func (h *head) effortToScan() int { return rowEffort*h.elementCount + h.liveByte
 // EffortToMerge returns about what it takes to read and write some cells.
 func EffortToMerge(parts []cell.Part) int { return 2 * (rowEffort*len(parts) + SizeOf(parts...)) }
 
+// LeastEffortToMerge returns about what one of two records must lack of the other, going by their sizes.
+func (r *Record) LeastEffortToMerge(other *Record) int {
+	return max(r.effortToScan()-other.effortToScan(), other.effortToScan()-r.effortToScan())
+}
+
 // EffortToCompare returns what Beyond would read of two records, counted in the same way.
 func (r *Record) EffortToCompare(other *Record) int {
 	effort := r.value.Size() + other.value.Size()
