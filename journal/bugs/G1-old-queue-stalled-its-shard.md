@@ -13,3 +13,7 @@ Sets, hashes, capped streams, `SCAN`, backups and the opening of a table all rea
 On real processes, a pop of the old queue now took 22 ms, and one of a new queue 18.
 
 **Cost.** Up to 3% more is written under traffic that deletes all it adds. It needs no version.
+
+**A fault in the fix.** An independent reading found that weeding could drop live rows from one replica. A suspect can outlive its row, and lie beyond the table's end.
+The range that was cut then reached as far, and took any piece that a checkpoint had appended meanwhile. It now stops at the end that the step saw.
+`TestWeedingSparesAPieceThatIsAppendedMeanwhile` shows it. It was never reached on real processes.

@@ -146,6 +146,8 @@ func (w *weeding) examine(suspect []byte) error {
 	if after.gain > 0 {
 		found.to = only(after.last).to
 	}
+	// A suspect can outlive its row. Pieces may be appended beyond the table's end before the step is committed.
+	found = found.within(names{to: endOf(w.table.runs)})
 	if before.gain+after.gain < w.leastGain {
 		w.passed = found.to
 		return nil
