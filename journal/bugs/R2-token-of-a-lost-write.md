@@ -16,3 +16,7 @@ A region's first hosts did the same in a cut, after their clones had served (K18
 
 **Tests.** `sim/holes_test.go`, `TestHostsThatReturnAfterTheirClonesHaveServedAnswerNoLaterToken`, which was expected to fail, and the mutants that start with `hole-`.
 The simulator's operator also fails any run in which a token is refused so, though no disk was lost.
+
+**A gap in the fix.** An independent test retried a refused token a few seconds later, and got the older value. A replica had one timer for its patience with all other shards,
+which ran on for 10 s after any question. So a later request found it spent before its own question had left.
+Each shard and stream now has its own, which runs only while that shard is being asked in vain. `TestATokenOfALostWriteIsRefusedSoonAfterAnother` shows it.

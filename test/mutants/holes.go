@@ -9,6 +9,8 @@ var holeMutants = []mutant{
 	{"hole-unasked", missingWriteTest, "", "core/regional/holes.go", "last.unasked = !r.Purging()", "last.unasked = false"},
 	{"hole-view", missingWriteTest, "", "core/regional/data_view.go", " || before.holes.Touch(past)", ""},
 	{"hole-hidden", missingWriteTest, "", "core/replica/holes.go", "reply[origin] = token[origin]", "_ = reply"},
+	{"hole-patience", "TestATokenOfALostWriteIsRefusedSoonAfterAnother", "",
+		"core/replica/holes.go", "return q.askedAt - q.since", "return q.askedAt"},
 	{"hole-vouched", "TestAnOutageThatLostNothingGetsNoTokenRefused", "",
 		"core/replica/holes_book.go", "return true, nil", "continue"},
 	{"hole-stop", "TestHostsThatTookOverInACutAnswerNoLaterToken", "", "core/regional/repair_reconcile.go", "r.noteStop()", ""},

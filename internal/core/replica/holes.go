@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/peers"
@@ -32,7 +33,18 @@ const (
 	askForSilencesEvery = 50 * time.Millisecond
 	// silencesPatience is how long a shard that has stopped holds up a token.
 	silencesPatience = 500 * time.Millisecond
+	// pursueFor is how long a question is repeated after the last request that needed it, so that the next need not wait again.
+	pursueFor = 10 * time.Second
 )
+
+// pursuit asks another shard about a time in an origin's stream, until it has been heard as far as that.
+type pursuit struct {
+	shard  topology.ShardID
+	origin hlc.Region
+	at     hlc.Timestamp
+	// It has been asked without a break from since to askedAt.
+	since, askedAt, neededAt time.Duration
+}
 
 // holeWatch looks into the tokens that fall in a replica's holes.
 type holeWatch struct {
@@ -42,8 +54,8 @@ type holeWatch struct {
 	cover, onNews func()
 
 	posted hlc.Vector
-	// Questions have been asked without a break from askingSince to askedAt.
-	askingSince, askedAt time.Duration
+	// pursuits has at most one for each shard and origin.
+	pursuits []pursuit
 	// missing has, for each origin, the time of the last write that a token has shown to be missing.
 	missing  hlc.Vector
 	settling task
@@ -73,6 +85,10 @@ func (w *holeWatch) lookUp(origin hlc.Region, at hlc.Timestamp) (vouched bool, u
 func (w *holeWatch) tick() {
 	if w.regional.Closed() != w.posted || w.reconciles() {
 		w.post()
+	}
+	w.pursuits = slices.DeleteFunc(w.pursuits, w.ended)
+	for index := range w.pursuits {
+		w.ask(&w.pursuits[index])
 	}
 	// In a cut, this copy may be the one that was left behind.
 	if len(w.DiskOrders) == 0 || w.settling.running || !w.regionalLog.Leads() || !w.Serving() || !w.Peers.HearsEveryRegion() {
@@ -128,29 +144,46 @@ func (w *holeWatch) lookInto(origin hlc.Region, hole regional.Silence, at hlc.Ti
 		}
 		return errMissingWrite
 	}
-	w.ask(unheard)
-	awaitsResumption := needsPast && origin == w.region && w.silences.allReconcile(unheard, w.Clock.Elapsed())
-	if awaitsResumption || w.Clock.Since(w.askingSince) <= silencesPatience {
+	waits := needsPast && origin == w.region && w.silences.allReconcile(unheard, w.Clock.Elapsed())
+	for _, shard := range unheard {
+		waits = w.inquire(shard, origin, at) < silencesPatience || waits
+	}
+	if waits {
 		return errUncheckedToken
 	}
 	return nil
 }
 
-func (w *holeWatch) ask(shards []topology.ShardID) {
-	const aBreak = 10 * time.Second
-	since := w.Clock.Since(w.askedAt)
-	if w.askedAt != 0 && since < askForSilencesEvery {
+// inquire returns how long a shard has been asked in vain about an origin's stream.
+func (w *holeWatch) inquire(shard topology.ShardID, origin hlc.Region, at hlc.Timestamp) time.Duration {
+	index := slices.IndexFunc(w.pursuits, func(each pursuit) bool { return each.shard == shard && each.origin == origin })
+	if index < 0 {
+		index, w.pursuits = len(w.pursuits), append(w.pursuits, pursuit{})
+	}
+	q := &w.pursuits[index]
+	if q.at == 0 || w.ended(*q) {
+		*q = pursuit{shard: shard, origin: origin, at: at}
+	}
+	q.neededAt = w.Clock.Elapsed()
+	w.ask(q)
+	return q.askedAt - q.since
+}
+
+func (w *holeWatch) ended(q pursuit) bool {
+	return w.Clock.Since(q.neededAt) > pursueFor || w.silences.of(q.shard).reaches(q.origin, q.at)
+}
+
+func (w *holeWatch) ask(q *pursuit) {
+	switch gap := w.Clock.Since(q.askedAt); {
+	case q.askedAt == 0 || gap > silencesPatience: // this node has stood still, which says nothing of the shard
+		q.since = w.Clock.Elapsed()
+	case gap < askForSilencesEvery:
 		return
 	}
-	if w.askedAt == 0 || since > aBreak {
-		w.askingSince = w.Clock.Elapsed()
-	}
-	w.askedAt = w.Clock.Elapsed()
-	for _, shard := range shards {
-		for _, holder := range w.Cluster.HoldersIn(shard, w.region) {
-			if holder != w.Peers.Self() {
-				w.send(holder, shard, silencesQuestionMessage)
-			}
+	q.askedAt = w.Clock.Elapsed()
+	for _, holder := range w.Cluster.HoldersIn(q.shard, w.region) {
+		if holder != w.Peers.Self() {
+			w.send(holder, q.shard, silencesQuestionMessage)
 		}
 	}
 }

@@ -21,6 +21,14 @@ type silenceReport struct {
 	reconcilingUntil time.Duration
 }
 
+// reaches reports whether the shard has been heard beyond a time in an origin's stream, and beyond any silence around it.
+func (r silenceReport) reaches(origin hlc.Region, at hlc.Timestamp) bool {
+	if around, silent := r.silences[origin].Around(at); silent {
+		return around.Until != hlc.Max
+	}
+	return at <= r.closed[origin]
+}
+
 // silenceBook has the furthest report that a node has of each shard (see holes.go). Any lane may use it.
 type silenceBook struct {
 	byShard atomic.Pointer[[]atomic.Pointer[silenceReport]]
@@ -59,12 +67,12 @@ func (b *silenceBook) of(shard topology.ShardID) silenceReport {
 func (b *silenceBook) lookUp(origin hlc.Region, at hlc.Timestamp, besides topology.ShardID) (vouched bool, unheard []topology.ShardID) {
 	for shard := range topology.ShardID(len(*b.byShard.Load())) {
 		known := b.of(shard)
-		switch around, silent := known.silences[origin].Around(at); {
+		switch _, silent := known.silences[origin].Around(at); {
 		case shard == besides:
-		case !silent && at <= known.closed[origin]:
-			return true, nil
-		case !silent || around.Until == hlc.Max:
+		case !known.reaches(origin, at):
 			unheard = append(unheard, shard)
+		case !silent:
+			return true, nil
 		}
 	}
 	return false, unheard
