@@ -30,7 +30,7 @@ None but the last was built.
 
 It is in `peers/unwitnessed.go`, and changes no message, so it also holds at version 5.
 
-- Only a node that serves on a local disk counts an outage so, and only after listening for 2 s. Its writes wait meanwhile.
+- Only a node that serves, by its own local disk or by others', counts an outage so, and only after listening for 2 s. Its writes wait meanwhile.
 - It takes the slowest of all the clocks that it hears, less what each had gained before. It leaves out those that read earlier than the disks, if they are a minority.
 - It believes up to an hour. A clock that is read in the wrong time zone is ahead by at least that much, nearly everywhere, and that is the likeliest way for all of a region's clocks to be wrong alike.
 - It stays unsure, so the first witness still corrects it.

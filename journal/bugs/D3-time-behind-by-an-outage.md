@@ -15,3 +15,6 @@
 `status` says when the time is still in doubt. `fault crash` now gives the node a new boot and uptime.
 
 **Tests.** `sim/time_unwitnessed_test.go`, and the mutants that start with `unwitnessed-`.
+
+**A gap in the fix.** Only a machine whose own disk was local counted the outage. A second independent test left one of three undeclared, and the shards which that one led still lost their writes.
+Now every machine that serves counts it (`TestAMachineBesideLocalDisksCountsTheOutageToo`). The same test found [D3a](D3a-one-slow-clock.md).

@@ -35,7 +35,7 @@ type unwitnessed struct {
 	allowance offset
 }
 
-// ServeUnwitnessed says that a shard serves here on a local disk, although this node is not sure of the time.
+// ServeUnwitnessed says that a shard serves here, although this node is not sure of the time.
 func (p *Peers) ServeUnwitnessed() {
 	node := p.lock()
 	defer p.unlock()
