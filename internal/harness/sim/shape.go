@@ -87,7 +87,7 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	if options.Upgrades {
 		s.FaultTime += 3 * time.Second
 		s.Version = version.Newest - 1
-		if s.Overlap == 1 { // a third of the seeds, chosen with no further draw
+		if s.FaultTime%3 == 0 { // a third of the seeds, chosen with no further draw
 			s.Version = version.Oldest
 		}
 	}

@@ -110,8 +110,9 @@ func (r *Record) scanAroundHoles(start, end string, order disk.Order, visit func
 		previous, last = end, start
 	}
 	var found []vacancy
-	more := true
+	more, visited := true, 0
 	noteAndVisit := func(row cell.Part) bool {
+		visited++
 		found = h.appendIfHole(found, previous, row.Name)
 		previous = row.Name
 		more = visit(row)
@@ -119,7 +120,16 @@ func (r *Record) scanAroundHoles(start, end string, order disk.Order, visit func
 	}
 	for _, stretch := range stretches {
 		if more && stretch[0] < stretch[1] {
+			visited = 0
 			r.scan(stretch[0], stretch[1], order, noteAndVisit)
+			switch {
+			case more:
+			case order == disk.Ascending:
+				stretch[1] = previous
+			default:
+				stretch[0] = previous
+			}
+			r.noteRemovedScores(stretch[0], stretch[1], visited)
 		}
 		if r.missed {
 			return

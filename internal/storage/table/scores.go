@@ -70,6 +70,10 @@ func (r *Record) scanOccupied(start, end string, order disk.Order, visit func(ce
 		r.scan(start, end, order, visit)
 		return
 	}
+	if scores := r.scoresIfDue(); scores != nil {
+		r.tally().charge(r, scores.scan, start, end, order, visit)
+		return
+	}
 	passed := vacancy{start, end}
 	first := ""
 	start, end = r.table.vacancies.narrow(r.key, start, end)
@@ -115,6 +119,10 @@ func (r *Record) rescore(name string, old, updated cell.Cell) {
 		return
 	}
 	t := r.table
+	if t.tally != nil && t.tally.scores[string(r.key)] != nil {
+		t.tally.scores[string(r.key)].put(from, nil, false)
+		t.tally.scores[string(r.key)].put(to, scoreRow, to != "")
+	}
 	if from != "" {
 		r.handled += rowEffort + len(r.key) + len(from)
 		if !r.small() && isSample(from) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -85,6 +86,45 @@ func (r *Record) surveyIfDue() *survey {
 		tally.surveys = map[string]*survey{}
 	}
 	tally.surveys[string(r.key)] = made
+	return made
+}
+
+// noteRemovedScores counts the removed rows that a scan of scores has skipped in the cache, between two names.
+func (r *Record) noteRemovedScores(start, end string, visited int) {
+	tally := r.tally()
+	if tally == nil {
+		return
+	}
+	passed := r.cachedBetween(start, end, disk.Ascending)
+	if removed := len(passed.rest) + len(passed.others) - visited; removed > 0 {
+		if tally.removedScores == nil {
+			tally.removedScores = map[string]int{}
+		}
+		tally.removedScores[string(r.key)] += removed
+		tally.Passed += removed * ElementWork
+	}
+}
+
+// scoresIfDue returns a copy of the key's score rows, once the transaction has skipped more removed ones than that takes to make.
+func (r *Record) scoresIfDue() *roster {
+	tally := r.tally()
+	if tally == nil {
+		return nil
+	}
+	made := tally.scores[string(r.key)]
+	if made != nil || tally.removedScores[string(r.key)] < max(leastWasted/ElementWork, r.Live(keytype.SortedSet)) {
+		return made
+	}
+	made = new(roster)
+	r.scanRows(scoreRows, afterLastName, disk.Ascending, func(row cell.Part) bool {
+		tally.Passed += workOf(&row)
+		made.put(strings.Clone(row.Name), scoreRow, true)
+		return true
+	})
+	if tally.scores == nil {
+		tally.scores = map[string]*roster{}
+	}
+	tally.scores[string(r.key)] = made
 	return made
 }
 

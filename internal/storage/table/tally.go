@@ -20,6 +20,9 @@ type Tally struct {
 	// Nobody is charged for rows that they cannot see. Surveys keep those from being passed over and over.
 	wasted  map[string]int
 	surveys map[string]*survey
+	// These do the same for the score rows that have been removed, which no scan visits.
+	removedScores map[string]int
+	scores        map[string]*roster
 }
 
 // BeginTally has the table count in a tally, from zero, until EndTally.
@@ -30,7 +33,7 @@ func (t *Table) BeginTally(tally *Tally) {
 
 // EndTally leaves the counts as they are.
 func (t *Table) EndTally() {
-	t.tally.wasted, t.tally.surveys = nil, nil
+	*t.tally = Tally{Scanned: t.tally.Scanned, Fetched: t.tally.Fetched, Passed: t.tally.Passed}
 	t.tally = nil
 }
 

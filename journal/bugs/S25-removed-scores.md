@@ -1,0 +1,12 @@
+# S25: `ZCOUNT` in a script stopped every node
+
+**Found by** an independent test of [counted work](../counted-work.md), which had made it worse. A sorted set of 60,000 had just been cut to 100 members, evenly spread.
+A script of 990 `ZCOUNT`s then stopped all three regions for over 15 s. Version 5 stopped that script at its limit.
+
+**Cause.** A removed score row is an empty row in the cache, which a scan skips before any tally sees it. Only eight holes are remembered, so each call went through all 59,900.
+
+**Fix.** A scan of scores counts the cached rows that it has skipped. Once a transaction has skipped more than the key has members, it copies the live score rows, and scans those from then on. No answer or charge changes.
+
+**Cost.** Two searches for each stretch of a large set that a transaction scans. Deleted rows that the store itself passes are still not counted.
+
+**Tests.** `TestATransactionSkipsRemovedScoresOnlyAFewTimes` and `TestScoresStayInOrderWithinATransactionThatSkipsManyRemovedOnes`.
