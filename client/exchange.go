@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -22,7 +24,7 @@ const (
 	maxSet = 8
 	// malformedToken stands in a session for text that cannot be a token. No node accepts it.
 	malformedToken = "malformed"
-	// A cookie has relayedValue if its response passed on a service's TokenHeader. Such a handler may make no call
+	// A cookie's value starts with relayedValue if its response passed on a service's TokenHeader. Such a handler may make no call
 	// that would find a bad token, so a request that brings the cookie has its tokens checked first.
 	plainValue, relayedValue = "1", "2"
 	// checkTimeout is the most that the check delays a handler, which may need no node.
@@ -34,7 +36,7 @@ type exchange struct {
 	options MiddlewareOptions
 	session *Session
 	checked bool
-	group   string // as in overlaps
+	group   string // as in overlaps; empty unless a cookie has a nonce
 	// These are sorted.
 	inCookies []string
 	brought   []string // in cookies or the header
@@ -51,11 +53,12 @@ func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exch
 		single, ours := strings.CutPrefix(name, options.CookiePrefix)
 		if ours && !options.HeaderOnly && wellFormed(single) && !endsInAnotherToken(name, single) {
 			e.inCookies = append(e.inCookies, single)
-			e.checked = e.checked || value == relayedValue
+			e.checked = e.checked || strings.HasPrefix(value, relayedValue)
+			if e.group == "" && len(value) > len(plainValue) {
+				e.group = options.CookiePrefix + "\n" + cookies
+			}
 		}
 	}
-	e.group = strings.Join([]string{options.CookiePrefix, cookies,
-		r.Header.Get(TokenHeader), r.Header.Get("User-Agent"), r.Header.Get("X-Forwarded-For")}, "\n")
 	e.inCookies = union(e.inCookies)
 	e.session = c.Session(slices.Concat(e.inCookies, tokensIn(r.Header))...)
 	e.session.tidier = new(tidier)
@@ -164,16 +167,24 @@ func (e *exchange) addTokens(header http.Header) {
 	set = fewOf(set, issued, maxSet)
 	set, outdone := e.share(set, value, issued, without(named, e.brought))
 	for _, single := range set {
-		header.Add("Set-Cookie", e.cookie(single, value, e.options.Domain, cookieSeconds))
+		header.Add("Set-Cookie", e.cookie(single, value+nonce(), e.options.Domain, cookieSeconds))
 	}
 	for _, removal := range e.removals(union(good, set), bad, outdone) {
 		header.Add("Set-Cookie", removal)
 	}
 }
 
+// nonce ends a cookie's value, so that no two browsers bring the same cookies, even if they have the same tokens.
+func nonce() string {
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, rand.Uint64())[:6])
+}
+
 // share trades tokens with the responses that overlap this one. Those of nodes and those of services are kept apart, and
 // any other may be forged, so it is set as it is.
 func (e *exchange) share(own []string, value string, issued, relayed []string) (set, outdone []string) {
+	if e.group == "" {
+		return own, nil
+	}
 	for source, tokens := range [...][]string{issued, relayed} {
 		if rest := without(own, tokens); len(rest) < len(own) {
 			shared, earlier := e.session.client.overlaps.join(fmt.Sprint(source, value, e.group), without(own, rest))

@@ -106,7 +106,7 @@ func TestOverlappingResponsesOfVeryManyProcessesLeaveCookiesThatAProxyPasses(t *
 	size := 0
 	for name, kept := range jar {
 		if kept {
-			size += len(name + "=1; ")
+			size += len(name + "=1nonce123; ")
 		}
 	}
 	if size > 8<<10 {

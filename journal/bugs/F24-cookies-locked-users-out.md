@@ -12,7 +12,7 @@ Python's exception went round the middleware, to a server that wrote a 500 of it
 It picks the rest at random: if overlapping responses all removed the same eight, pages of nine requests would still fill the jar.
 A request with over eight cookies has them merged before its handler runs. After an exception, Python's middleware sends the 500 if it has a token to carry.
 
-**Second fix.** Over about 110 overlapping responses, each with a different token, still left more than nginx passes. Now a process groups the requests that brought the same cookies, header, user agent and forwarded address.
+**Second fix.** Over about 110 overlapping responses, each with a different token, still left more than nginx passes. Now a process groups the requests that brought the same cookies.
 Past four tokens, a response sets the few that [cover](U3-tokens-without-bound.md) its group's, and removes the latest six that those replace. It removes only what it covers, so no order of arrival can lose a token.
 A cookie stays only if its response arrives after all six that remove it. So 150 responses leave at most a quarter as many cookies when they arrive nearly in order, whether their tokens rise, fall or are random.
 
@@ -23,10 +23,16 @@ A cookie stays only if its response arrives after all six that remove it. So 150
 | A shorter life for cookies | It would lose tokens in a long cut |
 | Remove only what the response's own token covers | A page that lists the newest things first would remove nothing |
 
-**What stays.** Processes know nothing of each other, and the proxy refuses the request before any middleware can merge its cookies. Each process can leave four.
-So over about 110 overlapping responses can still lock a user out if about 28 or more processes answer them, or if nearly all arrive in reverse.
+**The second fix gave visitors a stranger's token.** A test of that fix found it. Requests were grouped by cookies, user agent and forwarded address, which are alike for all first visits of one browser release.
+The fifth such visitor got the cover of the others' tokens. We had thought that this would only make her wait, but in a cut the healthy regions refused her.
+Now each cookie's value ends in 48 random bits, new with each response, and only a request that brings such a cookie joins a group. The token alone will not do, since the readers of one listing hold the same one.
+A cookie with a lasting id would also work, but could be used to track the user. Removing a group's covered tokens without setting them would still show her a stranger's.
 
-**Tests.** The shared cases `cookies`, `overlaps` and `middleware` in `test/clients`.
+**What stays.** Processes know nothing of each other, and the proxy refuses the request before any middleware can merge its cookies. Each process can leave four.
+So over about 110 overlapping responses can still lock a user out if about 28 or more processes answer them, if nearly all arrive in reverse, or if the browser had no token's cookie when it sent them all.
+
+**Tests.** The shared cases `cookies`, `overlaps`, `strangers` and `middleware` in `test/clients`.
 
 **Cost.** One more round trip within the region, for a request that makes concurrent calls or brings over eight cookies. Sessions outside the middleware pay nothing.
-A process remembers up to 16,384 groups for 30 s. Visitors whom nothing tells apart can get each other's latest token, which only makes them wait for more.
+A process remembers up to 16,384 groups for 30 s. The nonce makes each cookie eight bytes longer, so a little over 100 now fill nginx's buffer.
+Middleware of the previous release reads the new cookies, but does not check a service's tokens ahead of the handler.

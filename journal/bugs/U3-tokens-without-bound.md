@@ -16,6 +16,11 @@ it sets the cookie `overflow`, so that the next request fails once. An overflow 
 | Merge under a context that cannot be cancelled, and for longer | The bound would still need a node, and Node.js cannot make a response wait |
 | Drop a token only if one other covers it | With three regions, any number of tokens can each be ahead of the others somewhere |
 
-**Tests.** The shared cases `burst` and `relayed` in `test/clients`.
+**The fix dropped a user's own write after a strike.** A test of the fix found it. A token's era is kept in the top byte of each time, and only some shards' tokens have one. The clients compared whole times,
+so any token with an era beat every token without. They now compare times without that byte, and also keep the token with the latest era, as a node's merge does.
+
+**What stays.** A node's merge keeps an earlier time if it names a write that was lost. A client cannot know that. So if it covers tokens from both sides of such a loss, the session goes on without the refusal. This is from reading the code.
+
+**Tests.** The shared cases `burst`, `relayed` and `eras` in `test/clients`.
 
 **Cost.** Nothing is decoded until a session has seven tokens. The node's merge stays, for tokens from outside and those of a later form.

@@ -47,6 +47,8 @@ var scriptedCases = cases{
 	"late-calls":      refusesCallsThatNoCookieCanCarry,
 	"cookies":         inEachInterface(keepsCookiesFew),
 	"burst":           boundsTheTokensOfABurstWithNoNode,
+	"strangers":       inEachInterface(givesNoVisitorAStrangersToken),
+	"eras":            inEachInterface(keepsTheLatestTimesAndTheLatestEra),
 	"overlaps":        inEachInterface(leavesFewCookiesAfterManyOverlappingResponses),
 	"relayed":         inEachInterface(boundsTheCookiesOfOneResponse),
 	"cookie options":  inEachInterface(setsOnlyCookiesThatABrowserKeeps),

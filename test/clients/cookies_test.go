@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -107,9 +108,11 @@ func leavesFewCookiesAfterManyOverlappingResponses(t *testing.T, start func(opti
 			var current atomic.Int32
 			s.region.setData(func(request) string { return array(bulk("value"), bulk(tokens[current.Load()])) })
 			responses := make([]*http.Response, requests)
+			page := realToken(false, 0, 1, 0)
+			brought := cookiesOf(s.visit(page, "", ""))
 			for number, token := range tokens {
 				current.Store(int32(number))
-				responses[number] = s.visit(map[string]string{"node": "get", "service": token}[source], "user=ann", "")
+				responses[number] = s.visit(map[string]string{"node": "get", "service": token}[source], brought, "")
 			}
 			// The responses arrive as they left, then each four in reverse, and then in any order.
 			for round, most := range []int{requests / 4, requests / 4, requests} {
@@ -117,7 +120,7 @@ func leavesFewCookiesAfterManyOverlappingResponses(t *testing.T, start func(opti
 				if round < 2 {
 					slices.SortFunc(order, func(a, b int) int { return (a ^ (3 * round)) - (b ^ (3 * round)) })
 				}
-				j, seen, held := jar{}, []string{}, []string{}
+				j, seen, held := jar{page: true}, []string{}, []string{}
 				for _, number := range order {
 					held, seen = j.take(t, responses[number]), append(seen, tokens[number])
 					if stampOf(held...) != stampOf(slices.Concat(held, seen)...) {
@@ -128,11 +131,57 @@ func leavesFewCookiesAfterManyOverlappingResponses(t *testing.T, start func(opti
 					t.Errorf("%s tokens of a %s left %d cookies in round %d", name, source, len(held), round)
 				}
 			}
-			// Another user gets none of those.
-			if held := (jar{}).take(t, s.visit(rising[0], "user=bob", "")); !slices.Equal(held, rising[:1]) {
-				t.Errorf("another user got %v", held)
+		}
+	}
+}
+
+// cookiesOf is the header that a new browser sends after a response.
+func cookiesOf(response *http.Response) string {
+	var pairs []string
+	for _, cookie := range response.Cookies() {
+		pairs = append(pairs, cookie.Name+"="+cookie.Value)
+	}
+	return strings.Join(pairs, "; ")
+}
+
+// The visitors look alike: they have no cookies, or the same ones, or have all read the same page.
+func givesNoVisitorAStrangersToken(t *testing.T, start func(options) site) {
+	s, page := start(options{}), realToken(false, 0, 1, 0)
+	for name, cookies := range map[string]func() string{
+		"no cookie":              func() string { return "" },
+		"a cookie with no nonce": func() string { return "theme=dark; *" + page + "=1" },
+		"one page's token":       func() string { return cookiesOf(s.visit(page, "", "")) },
+	} {
+		for visitor := range uint64(8) {
+			own := realToken(false, 100-visitor, 1, 0)
+			for _, cookie := range s.visit(own, cookies(), "").Cookies() {
+				if token, ours := strings.CutPrefix(cookie.Name, "tidemark-token-"); ours && token != own && token != page {
+					t.Errorf("visitor %d, with %s, was sent a stranger's token", visitor, name)
+				}
 			}
 		}
+	}
+}
+
+// tokenOfEra puts a byte of an era above each time.
+func tokenOfEra(era uint64, times ...uint64) string {
+	for region := range times {
+		times[region] |= era >> (8 * region) << 56
+	}
+	raw, _ := base64.RawURLEncoding.DecodeString(realToken(false, times...))
+	raw[1] = 0x40
+	return base64.RawURLEncoding.EncodeToString(raw)
+}
+
+func keepsTheLatestTimesAndTheLatestEra(t *testing.T, start func(options) site) {
+	want := []string{realToken(false, 50, 0, 0), tokenOfEra(0x010101, 1, 60, 60), tokenOfEra(0x020100, 1, 1, 1)}
+	tokens := slices.Clone(want)
+	for number := range uint64(8) {
+		tokens = append(tokens, tokenOfEra(0x01ffff, 2+number, 2, 2))
+	}
+	held := jar{}.take(t, start(options{}).visit(strings.Join(tokens, ","), "", ""))
+	if slices.Sort(held); !slices.Equal(held, slices.Sorted(slices.Values(want))) {
+		t.Errorf("the cookies are %v, and not %v", held, want)
 	}
 }
 
@@ -164,7 +213,8 @@ func setsOnlyCookiesThatABrowserKeeps(t *testing.T, start func(options) site) {
 		{options{CookiePrefix: "chat:token-"}, "chat:token-1=1", "chat:token-11=1; Path=/; Max-Age=604800; HttpOnly"},
 		{options{CookiePrefix: "__Host-t-"}, "", "__Host-t-10=1; Path=/; Max-Age=604800; HttpOnly; Secure; SameSite=None"},
 	} {
-		if set := start(row.options).visit("set", row.cookies, "").Header.Values("Set-Cookie"); !slices.Contains(set, row.want) {
+		withNonce := regexp.MustCompile("^" + strings.Replace(regexp.QuoteMeta(row.want), "=1;", `=1[\w-]{8};`, 1) + "$")
+		if set := start(row.options).visit("set", row.cookies, "").Header.Values("Set-Cookie"); !slices.ContainsFunc(set, withNonce.MatchString) {
 			t.Errorf("with %+v the cookies were %q", row.options, set)
 		}
 	}

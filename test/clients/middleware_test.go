@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -186,7 +187,7 @@ func carriesTokensOverHTTP(t *testing.T, start func(options) site) {
 		{"-", "*junk=1", "junk=2"},
 	} {
 		set := s.visit(row.steps, row.cookies, "").Header.Values("Set-Cookie")
-		if !strings.Contains(strings.Join(set, "\n"), "tidemark-token-"+row.want+";") {
+		if !regexp.MustCompile("tidemark-token-" + row.want + `[\w-]{8};`).MatchString(strings.Join(set, "\n")) {
 			t.Errorf("%s with the cookies %q set %q, and not %s", row.steps, row.cookies, set, row.want)
 		}
 	}

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import multiprocessing
 import os
+import re
 import ssl
 import unittest
 import uuid
@@ -79,7 +80,8 @@ class HostingTest(unittest.TestCase):
             ("set-cookie", cookie.format(tokens[1], 604800)),
             ("set-cookie", cookie.format(tokens[0], 0)),
         ]
-        self.assertEqual([(name.decode(), value.decode()) for name, value in sent[0]["headers"]], expected)
+        got = [(name.decode(), value.decode()) for name, value in sent[0]["headers"]]
+        self.assertEqual([(name, re.sub(r"=1[\w-]{8};", "=1;", value)) for name, value in got], expected)
 
 
 if __name__ == "__main__":

@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import type { Client } from "./client.js";
 import type { Session } from "./session.js";
 import { coverOf, joinTokens, MAX_MERGED, OVERFLOW, Tidier, wellFormed } from "./tokens.js";
@@ -17,8 +18,8 @@ const MAX_SET = 8;
 const MALFORMED = "malformed";
 const PLAIN_VALUE = "1";
 /**
- * A cookie has this value if its response passed on a service's header. Such a handler may make no call that would
- * find a bad token, so a request that brings the cookie has its tokens checked first.
+ * A cookie's value starts with this if its response passed on a service's header. Such a handler may make no call
+ * that would find a bad token, so a request that brings the cookie has its tokens checked first.
  */
 const RELAYED_VALUE = "2";
 /** The most that the check delays a handler, which may need no node. */
@@ -54,8 +55,8 @@ export class Exchange {
   readonly ready: Promise<void> | undefined;
   private readonly options: MiddlewareOptions;
   private readonly prefix: string;
-  /** As in `Overlaps`. */
-  private readonly group: string;
+  /** As in `Overlaps`. There is none unless a cookie has a nonce. */
+  private readonly group: string | undefined;
   private readonly tidier = new Tidier();
   private readonly inCookies = new Set<string>();
   /** In cookies or the header. */
@@ -63,24 +64,23 @@ export class Exchange {
   /** By the check. They stay in the session, so that what depends on them fails. */
   private refused: string[] = [];
 
-  /** `caller` is whatever tells apart browsers that have the same cookies, such as their user agents and addresses. */
   constructor(
     client: Client,
-    headers: { cookie?: string | null; token?: string | null; caller?: string | null },
+    headers: { cookie?: string | null; token?: string | null },
     given: MiddlewareOptions = {},
   ) {
     const options = completed(given);
     this.options = options;
     this.prefix = options.cookiePrefix;
-    this.group = [this.prefix, headers.cookie, headers.token, headers.caller].join("\n");
     const cookies = options.headerOnly ? [] : (headers.cookie ?? "").split(";");
     let relayed = false;
     for (const cookie of cookies) {
-      const [name = "", value] = cookie.trim().split("=", 2);
+      const [name = "", value = ""] = cookie.trim().split("=", 2);
       const token = name.slice(this.prefix.length);
       if (!name.startsWith(this.prefix) || !wellFormed(token) || endsInAnotherToken(name, token)) continue;
       this.inCookies.add(token);
-      relayed ||= value === RELAYED_VALUE;
+      relayed ||= value.startsWith(RELAYED_VALUE);
+      if (value.length > PLAIN_VALUE.length) this.group ??= `${this.prefix}\n${headers.cookie}`;
     }
     this.session = client.session(...this.inCookies, tokensIn(headers.token).join(","));
     const { sender } = this.session;
@@ -145,7 +145,7 @@ export class Exchange {
     const relayed = named.filter((token) => !this.brought.has(token));
     const { set, outdone } = this.share(fewOf(wanted, issued, MAX_SET), value, [issued, relayed]);
     const cookies = set
-      .map((token) => this.cookie(token, this.options.domain, COOKIE_SECONDS, value))
+      .map((token) => this.cookie(token, this.options.domain, COOKIE_SECONDS, value + nonce()))
       .concat(this.removals(new Set([...good, ...set]), bad, outdone));
     return [header, ...cookies.map((cookie): [string, string] => ["set-cookie", cookie])];
   }
@@ -155,6 +155,7 @@ export class Exchange {
    * and any other may be forged, so it is set as it is.
    */
   private share(own: string[], value: string, sources: (readonly string[])[]): { set: string[]; outdone: string[] } {
+    if (this.group === undefined) return { set: own, outdone: [] };
     const { overlaps } = this.session.sender.region;
     const shares = sources.map((tokens, source) => {
       const some = own.filter((token) => tokens.includes(token));
@@ -194,6 +195,11 @@ export class Exchange {
     const secure = this.options.secure ? "; Secure; SameSite=None" : "";
     return `${this.prefix}${token}=${value}; Path=/; Max-Age=${seconds}; HttpOnly${scope}${secure}`;
   }
+}
+
+/** Ends a cookie's value, so that no two browsers bring the same cookies, even if they have the same tokens. */
+function nonce(): string {
+  return randomBytes(6).toString("base64url");
 }
 
 /**

@@ -37,8 +37,7 @@ export function streamingSessionOf(request: IncomingMessage): Session {
 export function middleware(client: Client, given: MiddlewareOptions = {}) {
   const options = completed(given);
   return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
-    const { cookie, "user-agent": agent, "x-forwarded-for": address } = request.headers;
-    const headers = { cookie, token: request.headers[TOKEN_HEADER]?.toString(), caller: [agent, address].join("\n") };
+    const headers = { cookie: request.headers.cookie, token: request.headers[TOKEN_HEADER]?.toString() };
     const secure = options.secure === true || request.socket instanceof TLSSocket;
     const exchange = new Exchange(client, headers, { ...options, secure });
     exchanges.set(request, exchange);

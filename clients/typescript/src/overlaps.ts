@@ -14,8 +14,8 @@ const FORGOTTEN_MS = 30_000;
  * Keeps the responses to requests that overlap from leaving a cookie each. Such requests bring the same cookies,
  * and so form a group. A response sets tokens that cover its group's, and removes the earlier ones.
  *
- * It removes only what it covers, so no order of arrival loses a token. If two users fall in one group,
- * each only waits for a little more than she has seen.
+ * It removes only what it covers, so no order of arrival loses a token. A group must be one browser's,
+ * since a stranger's token could have her refused in a cut.
  */
 export class Overlaps {
   private since = performance.now();

@@ -8,7 +8,7 @@ const MAX_LENGTH = 64;
  * so neither the session nor its export can act on less than it was given.
  */
 export const OVERFLOW = "overflow";
-/** The most tokens that `coverOf` keeps. */
+/** The most tokens that `coverOf` keeps if none has an era. Eras can add two. */
 const MAX_COVER = 6;
 
 export const EVERYWHERE = 0b111;
@@ -24,6 +24,8 @@ export function wellFormed(token: string): boolean {
 
 // A token of version 2 has its version, a bit for each region that holds all of it, a timestamp for each, and a MAC.
 const decoded = Buffer.alloc(39);
+/** Means that the top byte of each timestamp is one of an era's, least significant first. */
+const ERA_MARK = 0x40;
 
 /**
  * Has a bit for each region in which some joined tokens wait for no other region's writes.
@@ -46,9 +48,10 @@ export function atHomeIn(joined: string): number {
 }
 
 /**
- * Picks a few of some tokens that together name all that they name. A merge takes the latest timestamp of each region,
- * so only the tokens that have those matter. As in a merge, those that were set aside are kept apart. Of two with the
- * same timestamps it picks the later in the list. It checks no signature, so a forged token can displace a real one.
+ * Picks a few of some tokens that together name all that they name. A merge takes the latest timestamp of each region
+ * and the latest era, so only the tokens that have those matter. As in a merge, those that were set aside are kept apart.
+ * Of two that name the same it picks the later in the list.
+ * It checks no signature, so a forged token can displace a real one.
  */
 export function coverOf(tokens: readonly string[]): { cover: string[]; unknown: string[] } {
   const best = new Map<number, { token: string; rank: string }>();
@@ -58,11 +61,15 @@ export function coverOf(tokens: readonly string[]): { cover: string[]; unknown: 
       unknown.push(token);
       continue;
     }
-    const times = decoded.toString("hex", 2, 26);
+    let fields = [2, 10, 18].map((at) => decoded.toString("hex", at, at + 8));
+    if (decoded.readUInt8(1) & ERA_MARK) {
+      const era = fields.reduce((lower, time) => time.slice(0, 2) + lower, "");
+      fields = [...fields.map((time) => `00${time.slice(2)}`), era];
+    }
     const aside = decoded.readUInt8(1) & 0x80;
-    for (let region = 0; region < 3; region++) {
-      const rank = times.slice(16 * region, 16 * region + 16) + times;
-      if (rank >= (best.get(aside + region)?.rank ?? "")) best.set(aside + region, { token, rank });
+    for (const [field, value] of fields.entries()) {
+      const rank = value + fields.join("");
+      if (rank >= (best.get(aside + field)?.rank ?? "")) best.set(aside + field, { token, rank });
     }
   }
   return { cover: [...new Set(Array.from(best.values(), ({ token }) => token))], unknown };

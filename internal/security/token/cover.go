@@ -1,26 +1,25 @@
 package token
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/base64"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
-// MaxCover is the most tokens that Cover keeps.
+// MaxCover is the most tokens that Cover keeps if none has an era. Eras can add two.
 const MaxCover = 2 * hlc.Regions
 
 // Cover picks a few of some tokens that together name all that they name, for a client that has no key to merge them.
-// A merge takes the latest timestamp of each region, so only the tokens that have those matter. As in a merge, those
-// that were set aside are kept apart. Of two with the same timestamps it picks the later in the list.
+// A merge takes the latest timestamp of each region and the latest era, so only the tokens that have those matter. As in
+// a merge, those that were set aside are kept apart. Of two that name the same it picks the later in the list.
 //
 // It checks no signature, so a forged token can take the place of a real one. Text of an unknown form is returned apart.
 func Cover(tokens []string) (cover, unknown []string) {
-	var best [MaxCover]struct {
+	const fields = hlc.Regions + 1 // the times, and the era
+	var best [2 * fields]struct {
 		single string
-		times  []byte
+		rank   [1 + fields]uint64 // the field at stake, and then all of them
 	}
 	for _, single := range tokens {
 		raw, err := base64.RawURLEncoding.DecodeString(single)
@@ -28,19 +27,26 @@ func Cover(tokens []string) (cover, unknown []string) {
 			unknown = append(unknown, single)
 			continue
 		}
-		times, rivals := raw[2:bodyBytes], best[:hlc.Regions]
+		past, rivals := pastIn(raw), best[:fields]
 		if raw[1]&asideMark != 0 {
-			rivals = best[hlc.Regions:]
+			rivals = best[fields:]
 		}
-		for region := range rivals {
-			rival, at := &rivals[region], 8*region
-			if rival.times == nil || cmp.Or(bytes.Compare(times[at:at+8], rival.times[at:at+8]), bytes.Compare(times, rival.times)) >= 0 {
-				rival.single, rival.times = single, times
+		rank := [1 + fields]uint64{fields: uint64(past.Era)}
+		for region, timestamp := range past.Vector {
+			rank[1+region] = uint64(timestamp)
+		}
+		if past.Era == 0 {
+			rivals = rivals[:hlc.Regions]
+		}
+		for field := range rivals {
+			rank[0] = rank[1+field]
+			if rival := &rivals[field]; slices.Compare(rank[:], rival.rank[:]) >= 0 {
+				rival.single, rival.rank = single, rank
 			}
 		}
 	}
 	for _, each := range best {
-		if each.times != nil {
+		if each.single != "" {
 			cover = append(cover, each.single)
 		}
 	}

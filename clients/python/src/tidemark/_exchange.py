@@ -1,4 +1,5 @@
 import re
+import secrets
 import time
 from collections.abc import Set
 from dataclasses import dataclass
@@ -17,8 +18,8 @@ _MAX_REMOVALS = 8  # which keeps a response's headers well within the 4 KiB that
 _MAX_SET = 8  # how many cookies a response sets before it keeps only enough to cover them
 _MALFORMED = "malformed"  # stands in a session for text that cannot be a token; no node accepts it
 _PLAIN_VALUE = "1"
-# A cookie has this value if its response passed on a service's header. Such a handler may make no call that would
-# find a bad token, so a request that brings the cookie has its tokens checked first.
+# A cookie's value starts with this if its response passed on a service's header. Such a handler may make no call
+# that would find a bad token, so a request that brings the cookie has its tokens checked first.
 _RELAYED_VALUE = "2"
 _CHECK_TIMEOUT = 1.0  # the most that the check delays a handler, which may need no node
 
@@ -50,15 +51,15 @@ class Options:
 class Exchange:
     """Takes the tokens of one HTTP request, and gives those of its response."""
 
-    def __init__(self, client: Client, options: Options, cookies: str, header: str, caller: str, by_tls: bool) -> None:
-        """The caller is whatever tells apart browsers that have the same cookies."""
+    def __init__(self, client: Client, options: Options, cookies: str, header: str, by_tls: bool) -> None:
         self._options = options
         self._by_tls = by_tls
         prefix = options.cookie_prefix
-        self._group = (prefix, cookies, header, caller)  # as in Overlaps
         parts = [] if options.header_only else [cookie.strip().partition("=") for cookie in cookies.split(";")]
         ours = [(name.removeprefix(prefix), value) for name, _, value in parts if _has_prefix(name, prefix)]
         ours = [(token, value) for token, value in ours if well_formed(token)]
+        has_nonce = any(len(value) > len(_PLAIN_VALUE) for _, value in ours)
+        self._group = (prefix, cookies) if has_nonce else None  # as in Overlaps
         self._in_cookies = frozenset(token for token, _ in ours)
         self.session = client.session(*self._in_cookies, *_tokens_in(header))
         self._sender = self.session._sender
@@ -66,7 +67,8 @@ class Exchange:
         self._brought = self._sender.past.tokens
         self._refused: set[str] = set()  # by the check; they stay in the session, so that what depends on them fails
         # Cookies would pile up, and outlast their signing key, if the handler made no call.
-        self.needs_check = len(self._in_cookies) > _MAX_REMOVALS or any(value == _RELAYED_VALUE for _, value in ours)
+        relayed = any(value.startswith(_RELAYED_VALUE) for _, value in ours)
+        self.needs_check = relayed or len(self._in_cookies) > _MAX_REMOVALS
         self.check_deadline = time.monotonic() + _CHECK_TIMEOUT
 
     def check(self) -> None:
@@ -109,7 +111,7 @@ class Exchange:
         own = _few_of(good if replaced else good - (known - named), issued, _MAX_SET)
         value = _RELAYED_VALUE if relayed else _PLAIN_VALUE
         to_set, outdone = self._share(own, value, issued, named - self._brought)
-        headers += [self._cookie(token, value, self._options.domain, _COOKIE_SECONDS) for token in to_set]
+        headers += [self._cookie(token, value + _nonce(), self._options.domain, _COOKIE_SECONDS) for token in to_set]
         return headers + self._removals(good | to_set, bad, outdone)
 
     def _share(self, own: frozenset[str], value: str, *sources: Set[str]) -> tuple[set[str], list[str]]:
@@ -117,6 +119,8 @@ class Exchange:
 
         Those of nodes and those of services are kept apart, and any other may be forged, so it is set as it is.
         """
+        if self._group is None:
+            return set(own), []
         to_set: set[str] = set()
         outdone: list[str] = []
         for source, tokens in enumerate(sources):
@@ -151,6 +155,11 @@ class Exchange:
         if self._options.secure or self._by_tls:
             cookie += "; Secure; SameSite=None"
         return "Set-Cookie", cookie
+
+
+def _nonce() -> str:
+    """Ends a cookie's value, so that no two browsers bring the same cookies, even if they have the same tokens."""
+    return secrets.token_urlsafe(6)
 
 
 def _few_of(tokens: frozenset[str], issued: frozenset[str], most: int) -> frozenset[str]:

@@ -63,8 +63,7 @@ class WSGIMiddleware(_Middleware[WSGIApplication]):
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         cookies, tokens = environ.get("HTTP_COOKIE", ""), environ.get("HTTP_TIDEMARK_TOKEN", "")
-        caller = environ.get("HTTP_USER_AGENT", "") + environ.get("HTTP_X_FORWARDED_FOR", "")
-        exchange = Exchange(self.client, self, cookies, tokens, caller, environ.get("wsgi.url_scheme") == "https")
+        exchange = Exchange(self.client, self, cookies, tokens, environ.get("wsgi.url_scheme") == "https")
         if exchange.needs_check:
             exchange.check()
         environ[_SESSION_KEY] = exchange.session
@@ -143,8 +142,7 @@ class ASGIMiddleware(_Middleware[Callable[[_Message, _Receive, _Send], Awaitable
         headers = _decoded(scope)
         cookies = ";".join(value for name, value in headers if name == "cookie")
         tokens = ",".join(value for name, value in headers if name == "tidemark-token")
-        caller = "".join(value for name, value in headers if name in ("user-agent", "x-forwarded-for"))
-        exchange = Exchange(self.client, self, cookies, tokens, caller, scope.get("scheme") in ("https", "wss"))
+        exchange = Exchange(self.client, self, cookies, tokens, scope.get("scheme") in ("https", "wss"))
         if exchange.needs_check:
             await _off_the_loop(exchange.check, exchange.check_deadline)
         response = _ASGIResponse(exchange, send)

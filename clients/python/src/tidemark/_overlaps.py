@@ -16,8 +16,8 @@ class Overlaps:
     """Keeps the responses to requests that overlap from leaving a cookie each.
 
     Such requests bring the same cookies, and so form a group. A response sets tokens that cover its group's, and
-    removes the earlier ones. It removes only what it covers, so no order of arrival loses a token. If two users fall
-    in one group, each only waits for a little more than she has seen.
+    removes the earlier ones. It removes only what it covers, so no order of arrival loses a token. A group must be one
+    browser's, since a stranger's token could have her refused in a cut.
 
     It has no lock, which a fork could leave held. Threads that race can only leave a cookie that might have gone.
     """

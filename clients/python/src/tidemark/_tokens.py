@@ -12,13 +12,14 @@ _MAX_LENGTH = 64
 # This takes the place of all the tokens of a session that has passed a bound. No node accepts it,
 # so neither the session nor its export can act on less than it was given.
 OVERFLOW = "overflow"
-_MAX_COVER = 6  # the most tokens that cover_of keeps
+_MAX_COVER = 6  # the most tokens that cover_of keeps if none has an era; eras can add two
 
 EVERYWHERE = 0b111
 
 _WELL_FORMED = re.compile(r"[A-Za-z0-9_-]{1,64}")
 # A token of version 2 has its version, a bit for each region that holds all of it, a timestamp for each, and a MAC.
 _BODY = struct.Struct(">BBQQQ")
+_ERA_MARK = 0x40  # means that the top byte of each timestamp is one of an era's, least significant first
 VERSION_2 = r"A[g-v][A-Za-z0-9_-]{50}"  # with any marks
 _OF_VERSION_2 = re.compile(VERSION_2)
 
@@ -48,8 +49,8 @@ def at_home_in(joined: str) -> int:
 def cover_of(tokens: Iterable[str]) -> tuple[set[str], set[str]]:
     """Picks a few of some tokens that together name all that they name, and gives apart those of an unknown form.
 
-    A merge takes the latest timestamp of each region, so only the tokens that have those matter. As in a merge, those
-    that were set aside are kept apart. Of two with the same timestamps it picks the later in the list.
+    A merge takes the latest timestamp of each region and the latest era, so only the tokens that have those matter.
+    As in a merge, those that were set aside are kept apart. Of two that name the same it picks the later in the list.
     It checks no signature, so a forged token can take the place of a real one.
     """
     best: dict[tuple[int, int], tuple[list[int], int, str]] = {}
@@ -59,8 +60,12 @@ def cover_of(tokens: Iterable[str]) -> tuple[set[str], set[str]]:
             unknown.add(token)
             continue
         _, marks, *times = _BODY.unpack_from(base64.urlsafe_b64decode(token))
-        for region, timestamp in enumerate(times):
-            pile, entry = (marks & 0x80, region), ([timestamp, *times], place, token)
+        fields = times
+        if marks & _ERA_MARK:
+            era = int.from_bytes(bytes(timestamp >> 56 for timestamp in times), "little")
+            fields = [*(timestamp % (1 << 56) for timestamp in times), era]
+        for field, value in enumerate(fields):
+            pile, entry = (marks & 0x80, field), ([value, *fields], place, token)
             best[pile] = max(best.get(pile, entry), entry)
     return {token for _, _, token in best.values()}, unknown
 
