@@ -16,6 +16,7 @@ so a node that restarts, or has never been sent a watch, knows too. Each ioredis
 or the end of a connection that was watching the slot.
 The first three last for 3 s, since a single refusal still lost 4 updates of 2,502: a client can go to and fro while its routes settle. ioredis's routes no longer follow leaders, so a short pause moves none.
 A `WATCH` that cannot join the ones held replaces them, and its `EXEC` answers nil. If the same key strays twice running, the client means it, and gets `CROSSSLOT`.
+A test of the fix found that a second `watch()` after the reconnection hid the loss of the first. So a connection's first watched transaction after each such event now answers nil, unless one was already refused for it.
 The manual no longer calls `watch()` safe, and gives code with `GETWATCH` and `ATOMIC`.
 
 Eighteen loops of ioredis's own `watch()`, plain and cluster, ran on five nodes a region through five pauses and then three restarts. Version 5 lost 34 updates of 950, 11 of them in the pauses.
@@ -35,4 +36,4 @@ takes over a minute to send its transaction, or sends it before this node has se
 `TestIoredisKeepsAWatchWhileAnotherCallerUsesItsClient` shows what stays.
 
 **Cost.** In a cluster where ioredis watches, its unwatched transactions get a needless `EXECABORT` for 3 s after such an event, and once more on each connection, and each node looks at its routes every second and at each such transaction.
-ioredis's commands take one more hop while a shard is not led by its first holder.
+One of each connection's watched transactions must also begin again. ioredis's commands take one more hop while a shard is not led by its first holder.

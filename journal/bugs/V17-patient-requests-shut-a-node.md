@@ -10,7 +10,10 @@
 
 **What failed.** At first a shard's strong and weaker requests were counted together. With few shards, the strong ones in a cut then used up each shard's share.
 
+A test of the fix then found that requests which waited for a token used up their shard's third before their own cap of a half acted. So 11,000 reads of a hot key had everyone else refused there.
+While they wait they now count only against that cap, their level and their user.
+
 **Cost.** One shard can have about 11,000 strong requests in progress at a node, and as many weaker ones, where it could have 32,768. A client that closes only its sending half loses its long timeouts too.
 A write that has already been given to a log keeps its place until its outcome is known or its time ends.
 
-**Test.** `TestStrongRequestsInACutLeaveRoomForCausalOnes`, `TestWritesToAStoppedShardLeaveRoomForOtherShards`, `TestOneUserLeavesRoomForAnother`, `TestALongTimeoutEndsWhenItsCallerLeaves` and `TestAStrongReadEndsWhenItsCallerLeaves`.
+**Test.** `TestStrongRequestsInACutLeaveRoomForCausalOnes`, `TestWritesToAStoppedShardLeaveRoomForOtherShards`, `TestTokensFromAcrossACutLeaveRoomInTheirShard`, `TestOneUserLeavesRoomForAnother`, `TestALongTimeoutEndsWhenItsCallerLeaves` and `TestAStrongReadEndsWhenItsCallerLeaves`.

@@ -10,6 +10,9 @@
 
 **What failed.** We found no way for such commands to share round trips and keep their order. [The decision](../bare-strong-commands.md) has the argument.
 
+**The fix split batches.** A test of the fix found it. A batch's 100 ms began at the connection's earlier read, even if that command had been answered, so half of 80 commands were refused.
+They now begin again at any read that finds no bare command under way. A batch that comes while an earlier one is still running can still be split.
+
 **Cost.** Callers who send more than a connection can run now get `OVERLOADED`, where they got slow answers. A renewal can be refused too, so such a lock still needs a connection of its own.
 
-**Test.** `TestABareStrongCommandsTimeRunsFromItsArrival`. `TestOneConnectionRunsManyBareStrongCommandsASecond` shows what is open.
+**Test.** `TestABareStrongCommandsTimeRunsFromItsArrival` and `TestAnAnsweredCommandDoesNotSplitTheNextBatch`. `TestOneConnectionRunsManyBareStrongCommandsASecond` shows what is open.

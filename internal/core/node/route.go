@@ -22,12 +22,9 @@ var (
 	errNoReplica       = command.Errorf(command.NoQuorum, "no replica of this key in the region can serve the request now; retry, or run tidemark status")
 )
 
-// longestWait caps a request's timeout, so that one whose client has gone does not keep its place.
-const longestWait = time.Minute
-
 // LongestAttempt bounds the time from a write's reaching a machine to its entering a log. It may wait for a process
 // that stands still, then for its turn and its timeout, and then unseen at each step.
-const LongestAttempt = peers.LongestDelay + longestWait + peers.MostSteps*peers.LongestStep
+const LongestAttempt = peers.LongestDelay + command.LongestWait + peers.MostSteps*peers.LongestStep
 
 // TryRead answers most causal and eventual reads, from what the latest Flush left
 // in memory. It is not an event: any goroutine may call it at any time, each with
@@ -237,7 +234,7 @@ func (n *Node) begin(request *command.Request, counted *throttle.Throttle, done 
 	}
 	began, local := n.Clock.Elapsed(), request.Level != command.Strong && request.Operation.Writes() && n.Frontier.Includes(request.Past.Vector)
 	// Deadlines are noticed only at ticks.
-	deadline := n.Clock.Elapsed() + min(request.Timeout, longestWait) - min(2*busyTick, request.Timeout/4)
+	deadline := n.Clock.Elapsed() + min(request.Timeout, command.LongestWait) - min(2*busyTick, request.Timeout/4)
 	c := &replica.Call{Call: call.Call{Request: request, Deadline: deadline}, BeganAt: began}
 	c.Done = func(response command.Response) {
 		invariant.Check(11, !c.Answered, "a call was answered twice")

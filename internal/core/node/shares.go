@@ -70,14 +70,18 @@ func (n *Node) hasRoomFor(shard topology.ShardID, request *command.Request) bool
 
 // mayAwaitToken gives the calls that wait for the frontier half of what the others leave, and counts one more if that allows it.
 // In a cut, tokens from the far side must leave room for the clients who stayed. The count ends with the wait.
+// Until then a call takes nothing from its shard's share, which is smaller, and which those clients need.
 func (n *Node) mayAwaitToken(c *replica.Call) (endWait func(), allowed bool) {
 	s, counted := &n.shares, weight(c.Request)
 	if (s.awaitingTokens+counted)*len(n.Lanes()) > n.limits.Requests-n.load() {
 		return nil, false
 	}
+	ofShard := s.byShard[n.Cluster.ShardOf(c.Key)].at(c.Level)
 	s.awaitingTokens += counted
+	*ofShard -= counted
 	endWait = func() {
 		s.awaitingTokens -= counted
+		*ofShard += counted
 		counted = 0
 	}
 	done := c.Done

@@ -59,6 +59,24 @@ func TestWritesToAStoppedShardLeaveRoomForOtherShards(t *testing.T) {
 	})
 }
 
+func TestTokensFromAcrossACutLeaveRoomInTheirShard(t *testing.T) {
+	stageWith(t, 4, fewPlaces(3, 4), func(s scene) {
+		heal := s.isolate(s.in(ap)...)
+		far, machine := s.raw(s.in(us)[0], causal, "SET", "{sale}hot", "1"), s.in(ap)[0]
+		s.swamp(machine, func(int) command.Request {
+			read := parse(causal, "GET", "{sale}hot")
+			read.Past = far.Past
+			return read
+		})
+		s.Sleep(time.Second)
+		s.expect(s.inProgressAt(machine) > 0, "the reads do not wait")
+		write := parse(causal, "SET", "{sale}mine", "x")
+		write.Timeout = 2 * time.Second
+		s.expect(machine.Call(&write).Error == nil, "a write with no token was refused")
+		heal()
+	})
+}
+
 func TestOneUserLeavesRoomForAnother(t *testing.T) {
 	stageWith(t, 4, fewPlaces(3, 12), func(s scene) {
 		machine := s.in(us)[0]

@@ -74,6 +74,9 @@ func (q *Request) NeedsPast() bool {
 // request's key goes into work that outlasts its answer. Any other's are only lent until then, as the Request itself always is.
 func (q *Request) KeepsBytes() bool { return q.Operation.Writes() || q.Level == Strong }
 
+// LongestWait caps a request's timeout, so that one whose client has gone does not keep its place.
+const LongestWait = time.Minute
+
 // Abandoned reports whether the request is known to be no longer wanted.
 func (q *Request) Abandoned() bool { return q.CallerGone != nil && q.CallerGone() }
 

@@ -39,6 +39,8 @@ type LooseWatches interface {
 type looseClient struct {
 	// clearedAt is its latest transaction that had a watch or was refused. No event that had ended by then can matter to the next.
 	clearedAt time.Time
+	// stoppedFor is the end of the latest event for which a transaction was kept from running.
+	stoppedFor time.Time
 	// strayed is a key whose watch was dropped for the latest transaction.
 	strayed []byte
 }
@@ -109,13 +111,21 @@ func (c *connection) vetLooseTransaction(queued *command.Transaction) *command.E
 	case strayed != nil:
 		queued.Watches[0].State = nil // which counts as changed
 	}
+	key := queued.Key()
+	if key == nil {
+		return nil
+	}
+	at := c.server.lastWatchLoss(key)
+	suspect := at.After(c.loose.clearedAt) && time.Since(at) < suspectFor
 	if len(queued.Watches) > 0 {
-		c.loose.clearedAt = time.Now()
-	} else if key := queued.Key(); key != nil {
-		if at := c.server.lastWatchLoss(key); at.After(c.loose.clearedAt) && time.Since(at) < suspectFor {
-			c.loose.clearedAt = time.Now()
-			return errWatchMayBeLost
+		// An earlier WATCH of this transaction may have been lost. Its caller knows a nil, and will send them all again.
+		if suspect && !at.Equal(c.loose.stoppedFor) {
+			queued.Watches[0].State, c.loose.stoppedFor = nil, at
 		}
+		c.loose.clearedAt = time.Now()
+	} else if suspect {
+		c.loose.clearedAt, c.loose.stoppedFor = time.Now(), at
+		return errWatchMayBeLost
 	}
 	return nil
 }

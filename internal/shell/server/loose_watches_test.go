@@ -69,6 +69,18 @@ func TestIoredisHasTransactionsRefusedAfterAnEventThatLosesWatches(t *testing.T)
 		next.transact("{t}n", mayBeLost)
 		next.transact("{t}n", ranUnwatched)
 	})
+	t.Run("a connection ends between two watches", func(t *testing.T) {
+		h, _ := startShifting(t)
+		first := h.dialAsIoredis()
+		first.script("WATCH {t}a", "OK")
+		first.Close()
+		h.eventually("it has ended", func() bool { return h.connected() == 0 })
+		next := h.dialAsIoredis()
+		for _, want := range []string{"[[{{t}b }]]", "[[{{t}b {t}b}]]"} {
+			next.script("WATCH {t}b", "OK")
+			next.transact("{t}n", want)
+		}
+	})
 	t.Run("the node restarts", func(t *testing.T) {
 		h, b := startShifting(t)
 		b.lately.Store(true)

@@ -69,13 +69,16 @@ func (s *Server) setAside(c *call, tokens *partialTokens, part command.Past) {
 
 // startPartial runs in a goroutine of its own, so that the calls behind it go on. The call is queued, and counts as running.
 func (p *pipeline) startPartial(c *call) {
-	s, deadline := p.server, c.readAt+c.request.Timeout
+	s, deadline := p.server, c.readAt+min(c.request.Timeout, command.LongestWait)
 	s.awaitReturn(c.partial, min(returnPatience, c.request.Timeout/2))
 	var shown hlc.Vector
 	var failure *command.Error
 	incomplete := c.partial.missing(s.config.Reach()) != hlc.Vector{}
 	if incomplete {
-		shown, failure = s.shownSince(c.readAt, deadline)
+		shown, failure = s.shownSince(c.readAt, deadline, p.input.Done())
+	}
+	if p.stoppedSending() {
+		deadline = min(deadline, c.readAt+defaultTimeout)
 	}
 	left := deadline - time.Since(s.started)
 	if failure == nil && (left < time.Millisecond || s.ctx.Err() != nil) {

@@ -25,6 +25,8 @@ type outage struct {
 	survey atomic.Pointer[command.Response]
 	// The writes up to 50 arrive once the server has looked at the reach so many more times.
 	arrivesAfter atomic.Int64
+	// timeout is that of the latest request.
+	timeout atomic.Int64
 }
 
 func startOutage(t *testing.T, silent bool) *outage {
@@ -34,6 +36,7 @@ func startOutage(t *testing.T, silent bool) *outage {
 	serve := func(call Call) {
 		switch r := call.Request; {
 		case !r.IsSurvey():
+			o.timeout.Store(int64(r.Timeout))
 			call.Done(command.Response{Reply: resp.AppendInteger(nil, int64(r.Past.Vector[ap])), Past: r.Past})
 		case topology.ShardOf(r.Key, 2) == 0:
 			call.Done(command.Response{})
@@ -96,6 +99,25 @@ func TestAPartialCallIsRefusedUnlessEveryWorkingShardAnswers(t *testing.T) {
 	o.gives("EVENTUAL", 50, "PARTIAL GET k", "[0 ", 2)
 	o.survey.Store(&command.Response{Error: command.ErrShardStopped})
 	o.gives("CAUSAL", 50, "TIMEOUT 30000 PARTIAL GET k", "[10 ", 2)
+}
+
+func TestAPartialCallDoesNotOutliveItsClient(t *testing.T) {
+	t.Parallel()
+	o := startOutage(t, true)
+	o.survey.Store(&command.Response{Error: command.Errorf(command.NoQuorum, "this node lags")})
+	client := o.dial()
+	client.send("CAUSAL " + tokenOfAP(50) + " TIMEOUT 3600000 PARTIAL SET k v")
+	client.CloseWrite()
+	client.expect("(error) NOQUORUM PARTIAL must know…")
+}
+
+func TestAPartialCallsSurveyComesOutOfItsMinute(t *testing.T) {
+	t.Parallel()
+	o := startOutage(t, true)
+	o.gives("CAUSAL", 50, "TIMEOUT 3600000 PARTIAL SET k v", "[10 ", 2)
+	if left := time.Duration(o.timeout.Load()); left >= time.Minute {
+		t.Errorf("the backend was given %v", left)
+	}
 }
 
 func TestAPartialCallLeavesOutNoWriteThatIsOnItsWay(t *testing.T) {

@@ -48,7 +48,8 @@ func (v *survey) hasEnded() bool {
 func (v *survey) serves(since time.Duration) bool { return !v.failed && v.beganAt > since }
 
 // shownSince returns a past that includes all that the region had shown by a time on the server's clock.
-func (s *Server) shownSince(since, deadline time.Duration) (hlc.Vector, *command.Error) {
+// A caller who has hung up keeps only the usual timeout, as in the backend.
+func (s *Server) shownSince(since, deadline time.Duration, hungUp <-chan struct{}) (hlc.Vector, *command.Error) {
 	timer := time.NewTimer(deadline - time.Since(s.started))
 	defer timer.Stop()
 	for {
@@ -59,6 +60,9 @@ func (s *Server) shownSince(since, deadline time.Duration) (hlc.Vector, *command
 			if next.serves(since) {
 				return next.shown, nil
 			}
+		case <-hungUp:
+			hungUp = nil
+			timer.Reset(min(deadline, since+defaultTimeout) - time.Since(s.started))
 		case <-timer.C:
 			return hlc.Vector{}, errUnsurveyed
 		case <-s.ctx.Done():

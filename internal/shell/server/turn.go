@@ -29,9 +29,10 @@ type burst struct {
 }
 
 // note takes a read. HeldUp says that the node has made the client wait since the one before.
-func (b *burst) note(now time.Duration, heldUp bool) {
+// Idle says that every earlier bare command has been answered, so none of them dates the batch that may now begin.
+func (b *burst) note(now time.Duration, heldUp, idle bool) {
 	switch {
-	case heldUp:
+	case heldUp, idle:
 		b.beganAt = now
 	case now-b.beganAt > burstTime:
 		*b = burst{number: b.number + 1, beganAt: now}

@@ -85,3 +85,23 @@ func TestOneConnectionRunsManyBareStrongCommandsASecond(t *testing.T) {
 	}
 	client.expect(slices.Repeat([]string{"STRONG limit:…"}, callers)...)
 }
+
+func TestAnAnsweredCommandDoesNotSplitTheNextBatch(t *testing.T) {
+	t.Parallel()
+	client, held := startHolding(t)
+	client.script("GET k", "CAUSAL k…")
+	time.Sleep(burstTime * 8 / 10)
+	client.send("SET first v NX")
+	call := <-held
+	began := time.Now()
+	time.Sleep(burstTime * 3 / 10)
+	client.send("SET batch v NX", "CAUSAL - GET marker")
+	describe(<-held)
+	if time.Since(began) > burstTime*7/10 {
+		describe(call)
+		t.Skip("the machine was too slow to send one batch")
+	}
+	time.Sleep(defaultTimeout * 6 / 10)
+	describe(call)
+	client.expect("STRONG first…", "STRONG batch…", "[CAUSAL marker…")
+}
