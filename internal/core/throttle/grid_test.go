@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // region is three nodes, each with a throttle for each shard, in front of one queue. As on a real node, a refusal
@@ -177,7 +179,7 @@ func TestAFloodBesideADelayIsShedAndWhatFollowsIsServed(t *testing.T) {
 		// Beside a delay the limit swings widely, since each change takes long to show.
 		leastUse := 0.9
 		if delay >= time.Second {
-			leastUse = 0.5
+			leastUse = 0.5 // TestAFloodBesideALongDelayKeepsTheQueueBusy has the floor that is owed
 		} else if delay > 0 {
 			leastUse = 0.7
 		}
@@ -186,6 +188,19 @@ func TestAFloodBesideADelayIsShedAndWhatFollowsIsServed(t *testing.T) {
 		}
 		expectServed(t, r, load, "the flood")
 	})
+}
+
+func TestAFloodBesideALongDelayKeepsTheQueueBusy(t *testing.T) {
+	known.Bug(t, "V40", "the queue worked for")
+	r := newRegion(Strong, 1, uint64(time.Second))
+	r.trip = 80 * time.Millisecond
+	r.offer(0.4, 2*time.Second)
+	r.delay = time.Second
+	r.offer(0.4, 10*time.Second)
+	r.offer(2, 15*time.Second)
+	if s := r.offer(2, 10*time.Second); s.used < 0.7 {
+		t.Errorf("in the flood the queue worked for %.0f%% of the time", 100*s.used)
+	}
 }
 
 // Each throttle takes the queue that the others keep for a delay, sooner or later.
