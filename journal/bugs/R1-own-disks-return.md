@@ -14,3 +14,7 @@ every type, with deletions, TTLs and ids, as if they had been held up by a cut. 
 **Cost.** The shard takes no weaker write in that region until its redo has ended. The old table stays on disk until then.
 
 **Tests.** `sim/redo_test.go`, `TestARedoneCellReadsAsAMergeWould`, and the mutants that start with `redo-`.
+
+**A fault in the fix.** An independent test found that a redo stopped bare commands in the two other regions. Those had one shard's redo, and could not show it until every shard's had ended.
+That took 30 s for 60,000 writes, or as long as a cut. Bare commands now wait only in the region that acknowledged the lost writes. Elsewhere only a client waits whose token may name a part of the redo,
+or whose key has one. `TestAnotherRegionServesBareReadsBesideARedo` shows it.

@@ -40,7 +40,10 @@ func (l *shardLogs) awaitsRedo(request *command.Request) bool {
 	switch {
 	case !l.regional.AmidRedo():
 		return false
-	case request.SeesRegion() || request.Level != command.Strong && request.Operation.Writes() && l.regional.Redoing():
+	// Only this region has acknowledged the lost writes. Another's may not show here for as long as that is cut off.
+	case request.SeesRegion() && l.regional.AmidOwnRedo():
+		return true
+	case request.Level != command.Strong && request.Operation.Writes() && l.regional.Redoing():
 		return true
 	case !request.NeedsPast():
 		return false
