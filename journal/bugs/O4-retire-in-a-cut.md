@@ -10,9 +10,12 @@ And during the cut, an eventual read in `ap` got `BEHIND` for a token of the new
 **Fix.** `retire` changes nothing while a member gives no answer, unless its machine refuses the connection, and so runs no node. `--force` overrides that, for a key that is being misused.
 An eventual read goes on without a token whose key the node lacks, and hands it back as the reply's second token.
 
-**What is left.** A region that is stopped through both commands, and then starts inside a cut, signs with the old key until the heal.
+A second independent test cut a region off with a firewall that rejects, which also refuses connections. So a refusal now counts only where most of the region answers
+(`TestARefusedConnectionShowsAStoppedNodeOnlyInARegionThatAnswers`).
+
+**What is left.** One node behind such a firewall, or one that starts in a cut, signs with the old key until the heal.
 A node that lacks the new key still answers `BEHIND` to a causal request or a write, even with `PARTIAL`, since it cannot tell what the token names. It does so too for a read with several such tokens.
 
 **Tests.** `TestNoKeyIsRetiredWhileANodeMayStillSignWithIt` and `TestAnEventualReadHandsBackATokenWhoseKeyTheNodeLacks`.
 
-**Cost.** A machine that is powered off must be removed before `retire`, or passed over with `--force`.
+**Cost.** A machine that is powered off must be removed before `retire`, or passed over with `--force`. A region that is stopped must be started.

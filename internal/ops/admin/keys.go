@@ -63,9 +63,19 @@ func (m *Mover) RetireTokenKeys(ctx context.Context, force bool) error {
 }
 
 // mayBeServing names the members that gave no report, but for those whose machines say that no node is running.
+// A firewall can say the same, so that is believed only where most of the region answers.
 func mayBeServing(answers []Answer) (names []string) {
+	lead := map[string]int{} // of those who answer over those who do not
 	for _, answer := range answers {
-		if answer.Report == nil && !strings.Contains(answer.Error, syscall.ECONNREFUSED.Error()) {
+		if answer.Report != nil {
+			lead[answer.Region]++
+		} else {
+			lead[answer.Region]--
+		}
+	}
+	for _, answer := range answers {
+		stopped := lead[answer.Region] > 0 && strings.Contains(answer.Error, syscall.ECONNREFUSED.Error())
+		if answer.Report == nil && !stopped {
 			names = append(names, answer.Name)
 		}
 	}
