@@ -13,3 +13,7 @@ The command ignores Ctrl-C, and the tool stops once it has ended. `upgrade` alwa
 **Tests.** `TestTheCheckTriesTheAddresses`, `TestAnInterruptionDoesNotCutARestartShort` and `TestAnUpgradeThatIsRunAgainLooksAtTheNodes`.
 
 **Cost.** None in service. A check that is run by hand, or by a node of the previous release, tries only the hosts.
+
+**Still open.** A second independent test ran a command whose program handles Ctrl-C itself, and so does not go on ignoring it. The terminal signalled it, and the node stayed down.
+A process group of its own would keep the signal away. But the command could then not read the terminal, so `ssh` and `sudo` would hang at a prompt that works today.
+`TestCtrlCReachesNoProgramOfARestartCommand` is expected to fail.
