@@ -492,6 +492,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [O2: An import from a replica did not check its primary](O2-replicas-primary-unchecked.md)
 - [R1: Acknowledged writes stayed lost when their disks returned](R1-own-disks-return.md)
 - [R2: A token that named a lost write was answered with the older value](R2-token-of-a-lost-write.md)
+- [R2a: Other shards refuse the token of a write that a strike has given up](R2a-token-refused-after-a-strike.md)
 - [R3: A struck machine that woke from a suspension answered a later token](R3-suspended-struck-machine.md)
 - [N2: A strong write was lost though a new machine had it](N2-snapshots-forget-a-machine.md)
 - [N11: Hosts that took over in a cut were forgotten, and later served old data](N11-hosts-replaced-in-a-cut.md)
