@@ -11,7 +11,7 @@ And during the cut, an eventual read in `ap` got `BEHIND` for a token of the new
 An eventual read goes on without a token whose key the node lacks, and hands it back as the reply's second token.
 
 A second independent test cut a region off with a firewall that rejects, which also refuses connections. So a refusal now counts only where most of the region answers
-(`TestARefusedConnectionShowsAStoppedNodeOnlyInARegionThatAnswers`).
+(`TestARefusedConnectionShowsAStoppedNodeOnlyInARegionThatAnswers`). A region of one node is exempt, or that node could never count as stopped, as an older test showed.
 
 **What is left.** One node behind such a firewall, or one that starts in a cut, signs with the old key until the heal.
 A node that lacks the new key still answers `BEHIND` to a causal request or a write, even with `PARTIAL`, since it cannot tell what the token names. It does so too for a read with several such tokens.

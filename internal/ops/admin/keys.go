@@ -63,18 +63,17 @@ func (m *Mover) RetireTokenKeys(ctx context.Context, force bool) error {
 }
 
 // mayBeServing names the members that gave no report, but for those whose machines say that no node is running.
-// A firewall can say the same, so that is believed only where most of the region answers.
+// A firewall can say the same, so that is not believed where several are silent, and make up half of their region.
 func mayBeServing(answers []Answer) (names []string) {
-	lead := map[string]int{} // of those who answer over those who do not
+	members, silent := map[string]int{}, map[string]int{}
 	for _, answer := range answers {
-		if answer.Report != nil {
-			lead[answer.Region]++
-		} else {
-			lead[answer.Region]--
+		if members[answer.Region]++; answer.Report == nil {
+			silent[answer.Region]++
 		}
 	}
 	for _, answer := range answers {
-		stopped := lead[answer.Region] > 0 && strings.Contains(answer.Error, syscall.ECONNREFUSED.Error())
+		few := silent[answer.Region] == 1 || 2*silent[answer.Region] < members[answer.Region]
+		stopped := few && strings.Contains(answer.Error, syscall.ECONNREFUSED.Error())
 		if answer.Report == nil && !stopped {
 			names = append(names, answer.Name)
 		}
