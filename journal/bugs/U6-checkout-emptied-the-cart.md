@@ -9,6 +9,10 @@
 **Fix.** A second script subtracts the order's quantities from the cart once, and records that in the cart's slot. The steps after the order use the details that the first attempt stored.
 Skipping those steps in a repeat would leave them undone after a crash. A field for each unit, as in the example shop, needs no script, but would not work on carts that follow the manual.
 
+**A test of that fix found two more wrong carts.** The script used `HINCRBY` with a negative number, and a concurrent `HDEL` removed only the additions that it had seen, which left -1 mugs.
+It now deletes the field and adds what is left, so the worst outcome is that the unbought rest stays. In a partial session the script found no field but still recorded the order as taken.
+It is now left for a repeat if the session is incomplete.
+
 **Also mended,** from the same report. An empty cursor is a stream's start in every client. A listing of the change feed no longer waits 5 s on a page with no keys.
 The manual now covers raw commands, following in a handler, the login on `dev`, and eventual reads' tokens.
 

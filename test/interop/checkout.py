@@ -4,7 +4,9 @@ Usage: python3 checkout.py CODE US EU AP
 """
 
 import itertools
+import json
 import sys
+import threading
 
 from tidemark import Client
 
@@ -67,4 +69,47 @@ def crash_after(moments):
     return crashed
 
 
+def remove_meanwhile(number):
+    """A removal that does not see the order leave the cart must not leave the subtraction behind."""
+    user, session = f"bob{number}", us.session()
+    session.strong.set("stock:{acme}:jug", "9")
+    session.causal.hincrby("cart:" + user, "jug", 3)
+    tab = us.session(session.token)
+
+    class Racing:
+        strong = property(lambda self: self)
+        causal, partial = session.causal, staticmethod(session.partial)
+
+        def eval(self, *arguments):
+            removal.start()
+            return session.strong.eval(*arguments)
+
+    removal = threading.Timer(0.001 * number, tab.causal.hdel, ["cart:" + user, "jug"])
+    details = json.dumps({"user": user, "items": {"jug": 1}, "time": 1})
+    session.strong.hset("order:{acme}:" + user, {"details": details})
+    recipe["finish"](Racing(), user)
+    removal.join()
+    cart = us.session(session.token, tab.token).causal.hgetall("cart:" + user)
+    assert cart in ({}, {"jug": "2"}), (number, cart)
+
+
+def buy_while_the_cart_is_stranded():
+    session = us.session()
+    session.strong.set("stock:{acme}:pot", "9")
+
+    class Stranded:
+        strong, causal = session.strong, session.causal
+
+        def partial(self, work):
+            return work(session), True
+
+    assert checkout(Stranded(), "eve", "stranded", {"pot": 2}) == "placed"
+    session.causal.hincrby("cart:eve", "pot", 2)  # as her region returns
+    assert checkout(session, "eve", "stranded", {"pot": 2}) == "placed"
+    assert not session.causal.hgetall("cart:eve")
+
+
+for number in range(10):
+    remove_meanwhile(number)
+buy_while_the_cart_is_stranded()
 print(next(moments for moments in itertools.count() if not crash_after(moments)), "crashes")
