@@ -40,4 +40,4 @@ The cut must include all that the client has seen here, and her token no longer 
 | **Ask every shard what it has shown, with a bare read.** | Chosen. Whatever a client has seen, some shard's log has applied. It needs no new message. |
 
 A shard that has had no leader for longer than a failover is left out of the survey, or one stopped shard would end `PARTIAL` for all keys. That rests on time: news of the frontier that it
-last used must have reached the asking node within those 750 ms, while the other shards were answering that node.
+last used must have reached the asking node within those 750 ms, while the other shards were answering that node. The same goes for a shard of which all holders but one have been silent for twice as long.

@@ -507,6 +507,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [O6: `rolling-restart` could leave a node stopped](O6-restart-left-a-node-down.md)
 - [O7: The manifest and the unit misled a node about its computer](O7-deployment-files.md)
 - [O8: `erase` advised a `compare` that cannot work](O8-advice-on-damaged-folders.md)
+- [O20: An import fails while one node of its region lags by 2 s (open)](O20-import-beside-a-slow-node.md)
 - [G3: `erase` missed a reply that a strong request had copied, and the draft of a `struck-N` folder](G3-erase-missed-copies.md)
 - [G4: A damaged state that was given up could take the rows of a broken-off download](G4-given-up-state-took-a-downloads-rows.md)
 - [S5: A round of erasure began again at each restart, and waited for replies that held no value](S5-erasure-began-again.md)

@@ -15,6 +15,7 @@ It is now left for a repeat if the session is incomplete.
 
 **Also mended,** from the same report. An empty cursor is a stream's start in every client. A listing of the change feed no longer waits 5 s on a page with no keys.
 The manual now covers raw commands, following in a handler, the login on `dev`, and eventual reads' tokens.
+That handler at first caught no error, so under Express 4 a user who left ended the process.
 
 **Tests.** `TestTheManualsCheckoutSurvivesACrashAtEachStepAndLateRepeats`, and the shared cases `threads` and `empty listing`.
 

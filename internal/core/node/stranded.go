@@ -15,7 +15,7 @@ import (
 // they return, so its request is refused without waiting. This is only advice: a wrong guess costs a refusal.
 //
 // The lane that speaks for the frontier keeps the node's frontier.Reach. A node that holds no shard talks to no other
-// region, so the holders tell it theirs.
+// region, so the holders tell it theirs. A node that has restarted learns in the same way of an outage that it missed.
 
 // Clients stop retrying when they see the word "stranded".
 var errStranded = command.Errorf(command.Behind,
@@ -26,6 +26,8 @@ const (
 	strandedAfter = 3 * time.Second
 	// Holders tell of an outage this often. They go on until no word from before its end can still be believed.
 	tellAbsenceEvery, believeAbsenceFor = 100 * time.Millisecond, strandedAfter
+	// After that they remind every node of the region this often, until the writes of the outage have come.
+	remindEvery = time.Second
 )
 
 // absenceAddress stands in for a shard in the address of that word, which shares the frontier's channel from version.Sixth on.
@@ -79,8 +81,10 @@ func (n *Node) tickAbsences() {
 			reach.Obtainable[other] = n.obtainableWithout(other)
 		}
 	}
-	if told := a.hearsay; told.heardAt != 0 && !n.holdsAny && n.Clock.Since(told.heardAt) < believeAbsenceFor {
-		reach.Obtainable = told.obtainable
+	if told := a.hearsay; told.heardAt != 0 && n.Clock.Since(told.heardAt) < believeAbsenceFor {
+		if !n.holdsAny {
+			reach.Obtainable = told.obtainable
+		}
 		a.awayUntil = a.awayUntil.Join(told.awayUntil)
 	}
 	if !a.awayUntil.Within(n.Frontier.Frontier()) || reach != frontier.WholeReach {
@@ -103,12 +107,19 @@ func (n *Node) obtainableWithout(silent hlc.Region) hlc.Timestamp {
 
 func (n *Node) tellAbsences(obtainable hlc.Vector) {
 	a, beat := &n.absences, n.Peers.Beat(tellAbsenceEvery)
-	if n.Clock.Elapsed() >= a.tellUntil || beat == a.toldAt || n.Peers.Version() < version.Sixth {
+	reminding := n.Clock.Elapsed() >= a.tellUntil
+	if reminding {
+		if !n.holdsAny || a.awayUntil.Within(n.Frontier.Frontier()) {
+			return
+		}
+		beat = n.Peers.Beat(remindEvery)
+	}
+	if beat == a.toldAt || n.Peers.Version() < version.Sixth {
 		return
 	}
 	a.toldAt = beat
 	for _, id := range n.Cluster.NodesIn(n.region) {
-		if id != n.self && n.Peers.Alive(id) && len(n.Cluster.Held(id)) == 0 {
+		if id != n.self && n.Peers.Alive(id) && (reminding || len(n.Cluster.Held(id)) == 0) {
 			n.Peers.Send(id, peers.Address{Channel: peers.Frontier, Shard: absenceAddress}, func(w *wire.Writer) {
 				for _, through := range obtainable { // a vector cannot hold hlc.Never
 					w.Fixed(uint64(through))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,5 +30,21 @@ func TestASurveyAtALaggardIncludesAllThatItsShardHasShown(t *testing.T) {
 		shown := follower.Call(&survey)
 		s.expect(shown.Error == nil && written.Past.Vector.Within(shown.Past.Vector), "the survey gave %v and %v", shown.Past, shown.Error)
 		s.Network.LinkLag = nil
+	})
+}
+
+func TestASurveyFindsThatAShardHasStoppedThoughItsLeaderLives(t *testing.T) {
+	stageWith(t, 6, sized(5, 6), func(s scene) {
+		dead, _ := s.stopShard(0)
+		s.Sleep(3 * time.Second)
+		for _, machine := range s.in(us) {
+			if !slices.Contains(dead, machine) {
+				survey := command.Survey([]byte(s.keyIn(0, "any")))
+				survey.Timeout = time.Second
+				refusal := machine.Call(&survey).Error
+				s.expect(refusal == command.ErrShardStopped, "the survey gave %v", refusal)
+			}
+		}
+		s.switchOnLater(dead...)
 	})
 }
