@@ -513,3 +513,10 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [S5: A round of erasure began again at each restart, and waited for replies that held no value](S5-erasure-began-again.md)
 - [S25: ZCOUNT in a script stopped every node](S25-removed-scores.md)
 - [V40: A flood beside a long delay is shed too deeply](V40-flood-beside-a-delay.md)
+- [R20: Some writes stay lost though their disks return (open)](R20-writes-that-stay-out.md)
+- [R21: A lost `SET` returns over a later `SET` and `DEL` (open)](R21-lost-set-returns-over-a-del.md)
+- [X20: In a cut, a follower of a refilled stream cannot get past its first entry (open)](X20-follower-behind-hidden-entries.md)
+- [A210: A backlog of cold keys stalls the regions that were not cut off (open)](A210-cold-backlog-stalls-healthy-regions.md)
+- [A211: A leader on a slow link keeps its leads, and stops its region (open)](A211-leader-on-a-thin-link.md)
+- [A212: After a short cut, half-used links fill with repeats (open)](A212-thin-links-fill-with-repeats.md)
+- [N18: A leader that is short of processor time passes for healthy (open)](N18-starved-leader.md)
