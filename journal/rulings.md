@@ -42,12 +42,15 @@ The counts are of random histories.
 - **A `DEL` of a key with no TTL shielded the next life from a concurrent `EXPIRE`,** but only while an old tombstone was left. It now never does, as the table of results always said.
   A test plays each history twice, once with every tombstone kept, and demands the same answers.
 
+Later tests found four more: [X7](bugs/X7-upgrade-revived-increments.md), [X8](bugs/X8-set-kept-the-last-life.md), [X9](bugs/X9-told-field-lost-its-ttl.md) and [X10](bugs/X10-returned-writes-went-again.md).
+The tests had an excuse for each of the first three.
+
 ## What it costs
 
 - A replacement carries a ruling, of about 20 bytes, and up to 70 once the key has expired twice. A `SET … EX` of a new key carries none, and a key that has never had a TTL is written as before.
 - A `PERSIST` that answers 0 is now a write.
-- A log's first addition after another log's first `EXPIRE` goes through a key of up to 1,024 elements, to learn whether it has writes that the `EXPIRE` may not have seen.
-  A larger key's vector stands in for that in a region. It can name a mark or a cause, so there an addition that races a `DEL` can be kept with no TTL.
+- A log's first addition after another log's first `EXPIRE` goes through the key, to learn whether it has writes that the `EXPIRE` may not have seen.
+  A large key's vector stood in for that at first, which took the TTL off a field ([X9](bugs/X9-told-field-lost-its-ttl.md)).
 - More comes back after a cut. A choice is for all since the last end that its log has seen, so it also brings back lives that began and ended on the other side. That was already so for a key whose tombstones were gone.
 
 ## What rulings do not mend

@@ -165,6 +165,14 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [X3: GETDEL left an expired value, which an extension brought back](X3-getdel-left-an-expired-value.md)
 - [X4: A busy key made an erasure end too soon, or never](X4-erasure-and-busy-keys.md)
 - [X5: A struck region's old EXPIRE destroyed a SET that was made after the strike](X5-purge-gave-a-set-an-old-deadline.md)
+- [X7: After the upgrade, a key's next write brought back expired increments](X7-upgrade-revived-increments.md)
+- [X8: A SET after the DEL of a TTL kept the last life's increments](X8-set-kept-the-last-life.md)
+- [X9: A field that was told its key's TTL stayed for good](X9-told-field-lost-its-ttl.md)
+- [X10: Writes that a PERSIST had kept went at a later write](X10-returned-writes-went-again.md)
+- [X11: A strong field that races a removal can lose its TTL](X11-strong-field-that-raced-twice.md)
+- [X12: A purge took the TTL off a field, though that TTL was not lost](X12-purge-took-a-fields-ttl.md)
+- [N7: Expired increments go on counting](N7-expired-increments-count.md)
+- [N8a: An addition to a restored key gives all of its parts the longest lifetime](N8a-restored-parts-join.md)
 - [X1: A restarted region expired keys that had been extended while it was down](X1-restarted-region-expired-keys.md)
 - [F5y: A `PERSIST` that lost brought expired fields into the next life](F5y-persist-that-lost.md)
 - [F5z: At version 3, a backup held an expired hash with no deadline](F5z-backup-revived-an-expired-hash.md)

@@ -257,22 +257,32 @@ func (j *judge) mayShow(w, r *deed) bool {
 			outranked := j.knowsAny(x, func(y *deed) bool { return y.chooses && y.at > c.at && !y.sawCome(c) })
 			return x.sawCome(c) && w.at < c.until && !outranked
 		})
-		covers := (x.chooses && x.after.has(w)) || (!sawTaken && (j.misled(x, r) || (x.chooses && !x.knows(w))))
+		sawDeleted := x.sets && j.knowsAny(x, func(d *deed) bool { return d.removesTTL() && w.at < d.at })
+		covers := (x.chooses && x.after.has(w)) || (!sawTaken && (j.misled(x, r) || (x.chooses && !x.knows(w) && !sawDeleted)))
 		if covers && x.lasts > r.at && !cutShort && !j.replaced(x, r) {
 			return true
 		}
 	}
 	for _, k := range j.carriers(w, r) {
 		taken := slices.ContainsFunc(came, func(c *deed) bool { return min(w.at, k.at) < c.until && j.subject(k, c) })
-		// A choice does not say which of the writes that have no lease it saw. A DEL does.
-		deleted := j.knowsAny(r, func(d *deed) bool { return d.verb == del && d.knows(k) && (d.before.has(k) || k.origin != strong) })
-		if k.lasts > r.at && !taken && ((k.unleased && !deleted) || !j.replaced(k, r)) {
+		if k.lasts > r.at && !taken && ((k.unleased && !j.accountedFor(k, r)) || !j.replaced(k, r)) {
 			return true
 		}
 	}
 	// A running total is split only where its log found it hidden. So an increment shows with the next, if that found it there.
 	next := j.known(r, w.isContinuedBy)
 	return len(next) > 0 && next[0].before.has(w) && j.mayShow(next[0], r)
+}
+
+// accountedFor reports whether a reader has a request that says that it saw a write with no lease. A DEL or a refill does, but of
+// a strong write only a DEL that found it there, or the key's first choice.
+func (j *judge) accountedFor(w, reader *deed) bool {
+	return j.knowsAny(reader, func(d *deed) bool {
+		if w.origin == strong {
+			return d.before.has(w) && (d.verb == del || (d.verb == expire && d.chooses && d.unleased))
+		}
+		return d.knows(w) && (d.verb == del || (d.makes && d.replaces))
+	})
 }
 
 // isContinuedBy reports whether a later increment is in the same running total.

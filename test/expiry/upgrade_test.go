@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
@@ -64,9 +63,6 @@ func TestAnUpgradeFromTheFifthVersionConvergesAndTakesNothing(t *testing.T) {
 			}
 		})
 		p.end()
-		if m.kind == keytype.Value { // a SET comes to cover the increments that it did not see, as its key is next written
-			delete(p.broken, likeRedis)
-		}
 		maps.DeleteFunc(p.broken, func(promise, _ string) bool { return !slices.Contains(kept, promise) })
 		if slices.ContainsFunc(p.requests, func(d *deed) bool { return d.ruled && d.leased }) {
 			p.met["a key with leases met both versions"]++

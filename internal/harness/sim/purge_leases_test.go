@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // The struck region's weaker writes are unsent, and are made again as it returns. They have seen none of the later SETs.
@@ -30,4 +32,47 @@ func TestAPurgeGivesNoOldLifetimeToALaterSet(t *testing.T) {
 		s.Sleep(dueAt + time.Second - s.Now())
 		s.staysAs("GET passed", "new", "GET running", "new", "EXISTS persisted", "0", "EXISTS lock", "0")
 	})
+}
+
+// purgeBesideARefill has the struck region add a field under a TTL, to a hash that the others then delete and fill again.
+func purgeBesideARefill(s scene, strongTTL bool, renewals int) {
+	level := causal
+	if strongTTL {
+		level = strong
+	}
+	near := s.visit(us)
+	near.gets(causal, "HSET cart hat 1", "1")
+	near.gets(level, "EXPIRE cart 100", "1")
+	dueAt := s.Now() + 100*time.Second
+	s.Sleep(time.Second)
+	heal := s.loseWithAP(true, func() {
+		far := s.visit(ap)
+		s.visitAt(far.machine).gets(strong, "SET unrelated lost", "OK")
+		far.gets(causal, "HSET cart cup 1", "1")
+	})
+	near = s.visit(us)
+	near.gets(strong, "INCR other", "1")
+	for range renewals {
+		near.gets(level, "EXPIRE cart 100", "1")
+	}
+	near.gets(causal, "DEL cart", "1")
+	near.gets(causal, "HSET cart scarf 1", "1")
+	heal()
+	s.settlesOn("HLEN cart", "2")
+	s.Sleep(dueAt + time.Second - s.Now())
+	s.staysAs("HEXISTS cart cup", "0", "HEXISTS cart scarf", "1")
+}
+
+func TestAPurgeLeavesAFieldTheTTLThatWasNotLost(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) { purgeBesideARefill(s, false, 1) })
+}
+
+func TestAPurgeLeavesAFieldTheStrongTTLThatWasNotLost(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) { purgeBesideARefill(s, true, 0) })
+}
+
+func TestAPurgeLeavesAFieldAStrongTTLThatWasRenewedSince(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "X12", "HEXISTS cart cup")
+	stageWith(t, 1, fullSize, func(s scene) { purgeBesideARefill(s, true, 1) })
 }

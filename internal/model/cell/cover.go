@@ -61,12 +61,12 @@ func (s *standing) load(c *Cell, latestMark hlc.Timestamp) {
 		s.add(s.leases.choices[origin], origin, inLeases)
 	}
 	s.addStoredApart(c)
-	if s.last = s.ended; s.ruled {
+	if s.last = s.ended; s.ruled != 0 {
 		s.last = s.lastExpiry()
 		s.reachBack()
 	}
 	if s.last.stamp != 0 {
-		s.add(choice{s.last.stamp, s.last.until, allAt(hlc.Never)}, 0, inEnding)
+		s.add(choice{stamp: s.last.stamp, until: s.last.until, from: allAt(hlc.Never)}, 0, inEnding)
 	}
 	all := s.choices()
 	for index := range all {
@@ -89,19 +89,33 @@ func (s *standing) addStoredApart(c *Cell) {
 		until = deadline.At
 	}
 	ofValue := deadline.compareWrite(c.stamp, c.origin) == 0
-	from := c.stamp
-	if s.ruled && c.present && c.origin <= Strong {
-		from = min(from, s.foundExpired(c.origin, c.stamp).until)
-	}
-	if c.present && ofValue {
-		s.add(choice{c.stamp, until, allAt(from)}, c.origin, inValue)
-	} else if c.present {
-		s.add(choice{c.stamp, hlc.Never, allAt(from)}, c.origin, inValue)
+	if c.present && c.origin <= Strong {
+		set := choice{stamp: c.stamp, until: hlc.Never, from: allAt(s.setFrom(c.origin, c.stamp))}
+		if ofValue {
+			set.until = until
+		}
+		s.add(set, c.origin, inValue)
 	}
 	persists := deadline.Phase == Cleared && deadline.At == 0
 	if !c.deadlineGoesWithValue() && (deadline.uncleared() || persists) {
 		s.add(choice{stamp: deadline.stamp, until: until}, deadline.origin, inDeadline)
 	}
+}
+
+// setFrom returns the stamp from which a SET's lease covers writes. That is the end of the last life that its log had seen.
+//
+// A SET that has no ruling had seen none, or else is from before version.Sixth, and covers only what follows it. One that is older
+// than every lease of that version is taken for the latter. Otherwise the next write would bring back what had expired beside it.
+func (s *standing) setFrom(origin Origin, stamp hlc.Timestamp) hlc.Timestamp {
+	switch r := s.rulings[origin]; {
+	case r != nil && r.stamp == stamp:
+		return min(stamp, max(r.come[0].until, r.deleted))
+	case s.ruled == 0 || s.ruled > stamp:
+		return stamp
+	case s.ended.until <= stamp:
+		return s.ended.until
+	}
+	return 0
 }
 
 // uncleared reports whether a deadline counts as a lease, unless that has been replaced. Copies that have the same writes can

@@ -67,7 +67,7 @@ func (c *Cell) OwedSince() hlc.Timestamp {
 		return cmp.Or(d.since, c.DisposalStep())
 	}
 	since := c.LastLeaseChange()
-	if !c.leases.ruled && d.since == 0 {
+	if c.leases.ruled == 0 && d.since == 0 {
 		return since
 	}
 	return max(min(since, c.firstCome()), d.posted)

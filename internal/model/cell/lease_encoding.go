@@ -19,6 +19,7 @@ const (
 	hasEarlier  = 1 << 20
 	hasDeletion = 1 << 24
 	hasSince    = 1 << 25
+	hasLeasing  = 1 << 26
 )
 
 func (l *leases) mask() (mask uint64) {
@@ -37,10 +38,11 @@ func (l *leases) mask() (mask uint64) {
 		if l.additions[origin].earlier != nil {
 			mask |= hasEarlier << origin
 		}
+		if l.choices[origin].leasing != 0 {
+			mask |= hasLeasing << origin
+		}
 	}
-	if l.ruled {
-		mask |= isRuled
-	}
+	note(isRuled, l.ruled)
 	if l.deletion != (deletion{}) {
 		mask |= hasDeletion
 	}
@@ -65,6 +67,9 @@ func (l *leases) encode(w *wire.Writer) {
 			w.Uint(uint64(chosen.stamp))
 			encodeNear(w, chosen.stamp, chosen.until)
 			chosen.from.encode(w, chosen.stamp)
+		}
+		if mask&(hasLeasing<<origin) != 0 {
+			w.Byte(byte(l.choices[origin].leasing))
 		}
 		if mask&(hasAddition<<origin) != 0 {
 			l.additions[origin].encode(w)
@@ -99,6 +104,20 @@ func (l *leases) encode(w *wire.Writer) {
 		w.Uint(uint64(l.deletion.ofDeadline))
 		l.deletion.took.encode(w, l.deletion.ofDeadline)
 	}
+	if mask&isRuled != 0 {
+		encodeNear(w, l.lastStamp(), l.ruled)
+	}
+}
+
+// lastStamp returns that of the latest lease or ruling. In a write, it is the write's own.
+func (l *leases) lastStamp() (last hlc.Timestamp) {
+	for origin, r := range l.rulings {
+		last = max(last, l.latest(Origin(origin)))
+		if r != nil {
+			last = max(last, r.stamp)
+		}
+	}
+	return last
 }
 
 func (a *addition) encode(w *wire.Writer) {
@@ -130,12 +149,18 @@ func decodeLeases(r *wire.Reader) *leases {
 	if mask == 0 {
 		return noLeases
 	}
+	if mask == isRuled {
+		return leases{ruled: decodeNear(r, 0)}.stored()
+	}
 	l := new(leases)
 	var replaced hlc.Timestamp
 	for origin := range Strong + 1 {
 		if mask&(hasChoice<<origin) != 0 {
 			stamp := r.ShortStamp()
-			l.choices[origin] = choice{stamp, decodeNear(r, stamp), decodeStamps(r, stamp)}
+			l.choices[origin] = choice{stamp: stamp, until: decodeNear(r, stamp), from: decodeStamps(r, stamp)}
+		}
+		if mask&(hasLeasing<<origin) != 0 {
+			l.choices[origin].leasing = Origins(r.Byte())
 		}
 		if mask&(hasAddition<<origin) != 0 {
 			l.additions[origin] = decodeAddition(r)
@@ -168,7 +193,9 @@ func decodeLeases(r *wire.Reader) *leases {
 		stamp := r.ShortStamp()
 		l.deletion = deletion{stamp, decodeStamps(r, stamp)}
 	}
-	l.ruled = mask&isRuled != 0
+	if mask&isRuled != 0 {
+		l.ruled = decodeNear(r, l.lastStamp())
+	}
 	return l
 }
 

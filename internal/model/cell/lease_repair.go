@@ -34,7 +34,7 @@ func (l *leases) withoutAdditions() *leases {
 	kept := *l
 	kept.additions = noLeases.additions
 	kept.disposal = disposal{}
-	kept.ruled = false
+	kept.ruled = 0
 	return kept.stored()
 }
 
@@ -157,9 +157,13 @@ func (c Cell) Rebased(by Author, held Cell, found Found, follows func(Origin, hl
 	if added.stamp != 0 && !makesKey && !s.hasTermsOf(added) {
 		again := held.Adding(by, found).leases.additions[by.Origin]
 		added.from = min(added.from, again.from)
-		if again.until >= added.until {
+		// The choice that it repeated may have been replaced since, and not lost. That is so if it was no strong one, or the others name it.
+		replacedSince := !follows(Strong, added.knew) || slices.Contains(s.replaced[:], added.knew)
+		switch {
+		case found.Ruled && added.until != hlc.Never && replacedSince:
+		case again.until >= added.until:
 			added.until, added.knew = again.until, again.knew
-		} else if added.until == hlc.Never { // its client found a key with no deadline, and may be counting on all of that
+		case added.until == hlc.Never: // its client found a key with no deadline, and may be counting on all of that
 			written = written.joined(held.Choosing(by, hlc.Never, found).leases)
 		}
 	}

@@ -20,6 +20,8 @@ type Found struct {
 	Ruled bool
 	// Own is only for Adding, if the cell MayHaveUnleased. No live write of the same origin is later.
 	Own hlc.Timestamp
+	// Seen has stamps up to which the key has had every write of each origin. Any of them may be left out.
+	Seen Stamps
 }
 
 // Adopting returns the write that has a key go by leases. A deadline that is still pending counts as one from then on.
@@ -65,12 +67,17 @@ func (c *Cell) Adding(by Author, found Found) Cell {
 		}
 		if s.anyChoiceRuns() { // the key was emptied, which ends its lifetime as a DEL does
 			written = s.replacingAs(by, found, true)
+			written.deletion.took = found.Seen
+			written.deletion.took[by.Origin] = 0 // its own are in Own, and this write must not be among those taken
 		}
 		if s.anyChoiceRuns() && found.Ruled && found.Hidden { // it covers nothing, unless it must reach back as the last would have
-			written.choices[by.Origin] = choice{by.Stamp, hlc.Never, allAt(hlc.Never)}
+			written.choices[by.Origin] = choice{stamp: by.Stamp, until: hlc.Never, from: allAt(hlc.Never)}
 		}
 	}
-	if written.ruled = found.Ruled; found.Ruled && written.replaced[by.Origin] < max(s.additions[by.Origin].stamp, 1) {
+	if found.Ruled {
+		written.ruled = by.Stamp
+	}
+	if found.Ruled && written.replaced[by.Origin] < max(s.additions[by.Origin].stamp, 1) {
 		added.earlier = s.outlasting(by.Origin, &added, found.Own)
 	}
 	written.additions[by.Origin] = added
@@ -94,7 +101,21 @@ func (s *standing) lastRemoval() hlc.Timestamp {
 // Its last write is no later than a stamp.
 func (c *Cell) MayHaveUnleased(origin Origin, written hlc.Timestamp) bool {
 	l := c.leases
+	if origin != Strong && l.leasing()&(1<<origin) != 0 { // a strong lease may have been given up by a strike
+		return false
+	}
 	return l.choices[origin].stamp == 0 && l.additions[origin].stamp == 0 && written > max(l.replaced[origin], l.deletion.took[origin])
+}
+
+// leasing returns the origins that have a lease standing, and those that the standing choices name as leasing.
+func (l *leases) leasing() (origins Origins) {
+	for origin, chosen := range l.choices {
+		origins |= chosen.leasing
+		if chosen.stamp != 0 || l.additions[origin].stamp != 0 {
+			origins |= 1 << origin
+		}
+	}
+	return origins
 }
 
 // outlasting returns the terms of an origin's writes that its next addition may not stand in for. Unleased is Found.Own.
@@ -164,14 +185,16 @@ func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 	if found.Unleased {
 		began = slices.Min(cover.From[:])
 	}
+	chosen := choice{stamp: by.Stamp, until: until}
 	if found.Ruled {
 		began = min(began, s.deletion.ofDeadline)
+		chosen.leasing = s.leasing()
 	}
-	chosen := choice{stamp: by.Stamp, until: until}
 	for origin, from := range cover.From {
 		chosen.from[origin] = max(from, began)
 	}
 	written := s.replacingAs(by, found, true)
+	written.deletion.took = found.Seen
 	if !c.Leased() {
 		// Another copy may have yet to drop what is left of a deadline from before version.Leases, which must not count as a lease.
 		for origin := range written.replaced {
@@ -201,7 +224,7 @@ func (c *Cell) InParts(by Author, stretches []Stretch) (written Cell) {
 		}
 		from = stretch.Through + 1
 	}
-	written.leases = &leases{ruled: true}
+	written.leases = &leases{ruled: by.Stamp}
 	written.leases.additions[by.Origin] = *list
 	written.leases.additions[by.Origin].stamp = by.Stamp
 	return written
@@ -212,7 +235,9 @@ func (c *Cell) Setting(by Author, ruled bool) Cell {
 	var s standing
 	s.load(c, hlc.Never)
 	written := s.replacingAs(by, Found{Ruled: ruled}, false) // the old value's goes with it
-	written.ruled = written.rulings[by.Origin] != nil        // so a new key still needs no more than its value
+	if ruled && written.rulings[by.Origin] == nil {          // so a new key needs little more than its value
+		written.ruled = onlyRuled.ruled
+	}
 	written.disposal = c.narrowedDisposal()
 	return Cell{leases: written.stored()}
 }
@@ -230,7 +255,7 @@ func (c *Cell) Deleting(by Author, found Found, took Stamps) Cell {
 		return Cell{}
 	}
 	written := *c.Setting(by, true).leases
-	written.ruled = true
+	written.ruled = by.Stamp
 	written.deletion.took = took
 	if c.Deadline().Phase == Running || (found.Hidden && !found.Shown) {
 		written.deletion.ofDeadline = by.Stamp
@@ -272,8 +297,12 @@ func (c *Cell) endingOfValue() Cell {
 func (s *standing) replacingAs(by Author, found Found, value bool) leases {
 	written := s.replacing(value)
 	if found.Ruled {
-		written.ruled, written.ended = true, ending{}
-		written.rulings[by.Origin] = s.rule(by)
+		var deleted hlc.Timestamp
+		if !value {
+			deleted = s.deletion.ofDeadline
+		}
+		written.ruled, written.ended = by.Stamp, ending{}
+		written.rulings[by.Origin] = s.rule(by, deleted)
 	}
 	return written
 }

@@ -18,6 +18,8 @@ type ruling struct {
 	moved Stamps
 	// come has the last deadlines that had come, the latest first. The second stands in if the first proves to be removed.
 	come [2]expiry
+	// deleted is the last DEL of a deadline that it had seen. It is for a SET's lease, which has no other room for that.
+	deleted hlc.Timestamp
 }
 
 // expiry is a choice's deadline that has come. The zero expiry is none.
@@ -98,9 +100,11 @@ func (s *standing) reachBack() {
 		if chosen.kind == inEnding || found.stamp == 0 || !s.removed(found) {
 			continue
 		}
+		// A deadline that its log had not seen come is no bound, as it was none while that deadline's choice stood.
+		seen := s.rulings[chosen.origin].come[1]
 		var before hlc.Timestamp
 		s.eachExpiry(func(e expiry) {
-			if e.until < found.until {
+			if e.until <= seen.until && e.stamp <= seen.stamp {
 				before = max(before, e.until)
 			}
 		})
@@ -109,8 +113,8 @@ func (s *standing) reachBack() {
 }
 
 // rule returns the ruling of a write that replaces the standing leases. It is nil if there is nothing to say.
-func (s *standing) rule(by Author) *ruling {
-	r := ruling{stamp: by.Stamp}
+func (s *standing) rule(by Author, deleted hlc.Timestamp) *ruling {
+	r := ruling{stamp: by.Stamp, deleted: deleted}
 	if last := s.rulings[by.Origin]; last != nil {
 		r.moved = last.moved
 	}
@@ -154,7 +158,8 @@ func (s *standing) rule(by Author) *ruling {
 type deletion struct {
 	// ofDeadline is the stamp of the last that removed a running deadline, or what one had hidden.
 	ofDeadline hlc.Timestamp
-	// took has the stamp up to which they have removed every write of each origin.
+	// took has the stamp up to which they have removed every write of each origin. A refill counts as a DEL. So, for the strong
+	// log, does a choice, which answers for the writes that it found until they are removed: no vector will name those then.
 	took Stamps
 }
 
@@ -168,6 +173,7 @@ func (d deletion) join(other deletion) deletion {
 
 func (r *ruling) encode(w *wire.Writer) {
 	w.Uint(uint64(r.stamp))
+	encodeNear(w, r.stamp, r.deleted)
 	for _, stamp := range r.moved {
 		encodeNear(w, r.stamp, stamp)
 	}
@@ -183,6 +189,7 @@ func (r *ruling) encode(w *wire.Writer) {
 
 func decodeRuling(r *wire.Reader) *ruling {
 	decoded := &ruling{stamp: r.ShortStamp()}
+	decoded.deleted = decodeNear(r, decoded.stamp)
 	for origin := range decoded.moved {
 		decoded.moved[origin] = decodeNear(r, decoded.stamp)
 	}
