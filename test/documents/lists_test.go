@@ -59,3 +59,14 @@ func TestTheStatusMessagesThatAreQuotedExist(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReadmeHasALineForEachKnownIssue(t *testing.T) {
+	t.Chdir("../..")
+	readme := read(t, "README.md")
+	marked, _, _ := strings.Cut(read(t, "docs/known-issues.md"), "\n## Not yet shown by a test")
+	for line := range strings.Lines(marked) {
+		if title, isIssue := strings.CutPrefix(strings.TrimSpace(line), "### "); isIssue && !strings.Contains(readme, "- ["+title+"](") {
+			t.Errorf("README.md does not list %q", title)
+		}
+	}
+}
