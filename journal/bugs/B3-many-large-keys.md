@@ -9,6 +9,7 @@ No region served a write for 1.4 to 3.5 s.
 What a refused transaction has merged stays merged, so its repeat goes on from there. If over 64 MiB differ again after that pass, it gets `OVERLOADED`.
 
 **What failed.** The first rule went only by the effort to compare, which is the whole key as soon as one member differs. An independent test found that a transaction on ten busy sets was then refused every time.
+The second went by sizes, and another test brought the stall back with sets whose scores had all been rewritten. So a transaction whose offers turn out to have over 65,536 cells merges ahead too.
 
 On real processes the longest wait of another client fell to 0.3 s, on crowded cores.
 

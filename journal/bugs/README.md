@@ -529,3 +529,4 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A212: After a short cut, half-used links fill with repeats (open)](A212-thin-links-fill-with-repeats.md)
 - [N18: A leader that is short of processor time passes for healthy (open)](N18-starved-leader.md)
 - [T11: The tests that changed with version 6](T11-changed-tests.md)
+- [V41: One stopped shard gets PARTIAL requests refused](V41-partial-beside-a-stopped-shard.md)

@@ -7,6 +7,8 @@ A script of 990 `ZCOUNT`s then stopped all three regions for over 15 s. Version 
 
 **Fix.** A scan of scores counts the cached rows that it has skipped. Once a transaction has skipped more than the key has members, it copies the live score rows, and scans those from then on. No answer or charge changes.
 
+A second test found that a transaction of reads still stalled its node, since each step is priced by counting its range. A set that is mostly tombstones is now priced by its size.
+
 **Cost.** Two searches for each stretch of a large set that a transaction scans. Deleted rows that the store itself passes are still not counted.
 
 **Tests.** `TestATransactionSkipsRemovedScoresOnlyAFewTimes` and `TestScoresStayInOrderWithinATransactionThatSkipsManyRemovedOnes`.

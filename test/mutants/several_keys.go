@@ -37,6 +37,8 @@ var severalKeysMutants = []mutant{
 		"storage/table/scores.go", "scoresIfDue(); scores != nil", "scoresIfDue(); scores != nil && false"},
 	{"scores-copy-kept", "TestScoresStayInOrderWithinATransactionThatSkipsManyRemovedOnes", "",
 		"storage/table/scores.go", "t.tally.scores[string(r.key)].put(from, nil, false)", ""},
+	{"merge-rewritten", "TestATransactionMergesRewrittenKeysAhead", "",
+		"core/replica/several.go", "c.mergesMuch || others.parts <= mostParts", "others.parts <= 100*mostParts"},
 	{"coverage-inherited", "TestATransactionsWritesDependOnAllThatItRead", "",
 		"core/agreed/agreed.go", "past = token.Join(*read).Join(offered)", ""},
 	{"release-leaves-a-cell", "TestAReleaseFromAMissingCounterLeadsToTheRestOfItsTransaction", "",

@@ -67,10 +67,6 @@ func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 		n.serveBlocking(request, done)
 		return
 	}
-	if request.IsSurvey() && n.lacksMajority(n.Cluster.ShardOf(request.Key)) {
-		n.surveyStopped(request, done)
-		return
-	}
 	n.serveSince(n.Clock.Elapsed(), request, done)
 }
 

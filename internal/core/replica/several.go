@@ -204,7 +204,7 @@ func (r *Replica) mergesAhead(c *Call) bool {
 		}
 	}
 	efforts, tooMuchToCompare := merged, besideLargest(compared) > mostCompared
-	if tooMuchToCompare {
+	if tooMuchToCompare || c.mergesMuch {
 		efforts = compared
 	} else if besideLargest(merged) <= mostMerged {
 		return false
@@ -232,6 +232,17 @@ func (r *Replica) mergesAhead(c *Call) bool {
 		c.mergedAhead = through
 		r.serveAgain(c, errKeysKeepChanging)
 	})
+	return true
+}
+
+// offersTooMuch reports whether a transaction must merge its keys ahead after all, since their sizes hid how much they differ.
+func (r *Replica) offersTooMuch(c *Call, others *otherOffers) bool {
+	const mostParts = 1 << 16
+	if c.mergesMuch || others.parts <= mostParts {
+		return false
+	}
+	c.mergesMuch, c.mergedAhead = true, 0
+	r.serveAgain(c, errKeysKeepChanging)
 	return true
 }
 

@@ -81,3 +81,28 @@ func TestATransactionOnSomeBusySetsIsAnswered(t *testing.T) {
 		}
 	})
 }
+
+// Their sizes stay as they were, so only the offers show how much there is to merge.
+func TestATransactionMergesRewrittenKeysAhead(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		const hashes, fields = 10, 10000
+		s.Sleep(4 * time.Second)
+		machine := s.in(us)[0]
+		for _, value := range []string{"a", "b"} {
+			var lines []string
+			for hash := range hashes {
+				words := []string{"HSET", fmt.Sprint("{shop}", hash)}
+				for field := range fields {
+					words = append(words, fmt.Sprint(field), value)
+				}
+				s.expect(s.raw(machine, causal, words...).Error == nil, "a hash is not written")
+				lines = append(lines, fmt.Sprintf("HGET {shop}%d 0", hash))
+			}
+			before := s.counter(us, "keys merged ahead of their transactions")
+			request := transactionOf("", lines...)
+			request.Timeout = time.Minute
+			s.transact(machine, request, fmt.Sprint(slices.Repeat([]string{value}, hashes)))
+			s.expect(s.counter(us, "keys merged ahead of their transactions") > before, "all were merged at once")
+		}
+	})
+}

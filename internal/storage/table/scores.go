@@ -94,10 +94,11 @@ func (r *Record) scanOccupied(start, end string, order disk.Order, visit func(ce
 }
 
 // MostScores returns a bound on how many members ScanScores would visit. It is exact if they are few, unless the
-// record is from Known.
+// record is from Known, or is mostly tombstones.
 func (r *Record) MostScores(least, most command.Ordinal) int {
 	all := r.Live(keytype.SortedSet)
-	if r.sizeOnly || all == 0 {
+	// To count them could pass every removed score, for each step of a transaction that is only being priced.
+	if r.sizeOnly || all == 0 || r.elementCount-all > max(all, mostWholeElements) {
 		return all
 	}
 	count := 0

@@ -58,6 +58,9 @@ func TestATransactionSkipsRemovedScoresOnlyAFewTimes(t *testing.T) {
 
 	var tally table.Tally
 	trial.table.BeginTally(&tally)
+	if most := trial.table.Record([]byte("k")).MostScores(command.OrdinalOf(0), command.OrdinalOf(members)); most != members/keptOneIn || tally.Passed > 0 {
+		t.Errorf("to price a range, it went through %d bytes and found %d members", tally.Passed, most)
+	}
 	var firstCharge int
 	for scan := range scans {
 		found := 0
