@@ -9,6 +9,9 @@ A script of 990 `ZCOUNT`s then stopped all three regions for over 15 s. Version 
 
 A second test found that a transaction of reads still stalled its node, since each step is priced by counting its range. A set that is mostly tombstones is now priced by its size.
 
+**What stays.** That leaves a set of 60,000 that has lost 29,900: a transaction of 900 `ZCOUNT`s stalled its node for over 11 s. The pricing should count what it skips, and stop.
+The price by size may also be too high for a narrow range of a busy queue, which was not measured.
+
 **Cost.** Two searches for each stretch of a large set that a transaction scans. Deleted rows that the store itself passes are still not counted.
 
 **Tests.** `TestATransactionSkipsRemovedScoresOnlyAFewTimes` and `TestScoresStayInOrderWithinATransactionThatSkipsManyRemovedOnes`.

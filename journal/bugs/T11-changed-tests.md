@@ -1,6 +1,6 @@
 # T11: the tests that changed with version 6
 
-Each was read by someone who had not written the change.
+Each was read by someone who had not written the change, unless its row says otherwise.
 
 | test | what changed | the second reading |
 | --- | --- | --- |
@@ -17,4 +17,6 @@ Each was read by someone who had not written the change.
 | The simulator's checker | At version 6, a `PERSIST` that answers 0 may bring a key back. Three seeds had failed. | The new rule needs it. **It excuses too much** in two ways: a `PERSIST` from before the upgrade counts, and so does one that had not found the key. |
 | `test/expiry` | The excuses for a loss are gone. | Stricter on loss. It accepted three wrong answers, [X7](X7-upgrade-revived-increments.md) to X9, and was then tightened; nobody else has read that. Its random histories now play only version 6. |
 | F24's marked test | It uses many processes. | Nothing replaces its variant with `Merge`. |
+| `TestABackupAfterAReleaseHasTheCauseOfEachWrite` | Its cause sometimes left the region, and the marked bug then did not show: 4 runs of 10 on busy cores. It now waits for the cut to hold, and for the shard to stop, and showed it in 12 of 12. | None yet. Its assertion is unchanged. |
+| The clients' `overlaps` case | Its user now brings a cookie. | **Weaker.** A first visit with 150 overlapping responses is no longer covered, and that is a part of F24. |
 | `test/fixtures` | It runs both earlier releases beside this one. | Stricter. |
