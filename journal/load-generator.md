@@ -37,3 +37,11 @@ land after a later write and rightly win, so "versions only rise" is false for t
 So the benchmark has no concurrent writers on one listing or cart. The tests run the checks against a
 correct store that refuses, hangs up, and applies doubtful writes late or never, and against twenty
 wrong ones.
+
+## A long tail of sizes
+
+An independent driver found a write p99 of 43 ms at 120,000 requests a second, where our `large-values` mix had 8. Our sizes were log-normal and cut off at
+32 KiB, and every cart and thread was about as long as the next. `--outsize` adds the tail: that percentage of listings, carts and threads is 8 to 64 times its usual size.
+
+A listing's size is drawn at each write. Fixing it for each item is closer to life, but then a run's bytes depend on whether its seed made an outsize item the most popular.
+Values were random text of 6 bits a byte, which no codec of ours shrank but another could have. They are now random bytes.

@@ -123,6 +123,9 @@ func (f *benchFlags) addShopFlags(flags *pflag.FlagSet) {
 	flags.Var(&o.Message, "message-bytes", "size of a message")
 	flags.Var(&o.Hold, "hold-bytes", "size of a payment hold")
 	flags.Var(&o.Line, "line-bytes", "size of a price or a cart line")
+	// --outsize gains nothing, and is off so that the standard workload stays comparable between releases. Turn it on to see
+	// what a long tail of sizes costs. See journal/load-generator.md.
+	flags.Float64Var(&o.OutsizePercent, "outsize", 0, "make this `percent` of listings, carts and threads 8 to 64 times their usual size")
 	flags.Float64Var(&o.Zipf, "zipf", o.Zipf, "skew of the items' popularity; 0 is even")
 	flags.DurationVar(&o.HotSpotPeriod, "move-hot-spot", 0, "make other items the popular ones this often")
 	flags.Var(o.Mix, "mix", "change shares of requests; start with all=0 to drop the rest")

@@ -36,14 +36,18 @@ const (
 	unknown = math.MaxUint64 // left by an earlier run, and learnt at the first read
 )
 
+// usualLines returns about how many lines a user's cart has.
+func (s *Shop) usualLines(user int) int { return s.options.CartLines * s.userFactor(user) }
+
 // loadedLines returns how many lines the loader puts in a user's cart.
 func (s *Shop) loadedLines(user int) int {
-	spread := s.options.CartLines / 3
-	return s.options.CartLines - spread + int(s.scatter(user)%uint64(2*spread+1))
+	usual := s.usualLines(user)
+	spread := usual / 3
+	return usual - spread + int(s.scatter(user)%uint64(2*spread+1))
 }
 
 func (s *Shop) openingCart(user int) cart {
-	lines, loaded := make([]uint64, 2*s.options.CartLines+2), s.loadedLines(user)
+	lines, loaded := make([]uint64, 2*s.usualLines(user)+2), s.loadedLines(user)
 	for line := range lines {
 		if !s.untouched {
 			lines[line] = unknown
@@ -131,6 +135,10 @@ func (p *page) changeFailed(inDoubt bool) {
 }
 
 func (p *page) clearCart() {
+	if p.shop.userFactor(p.shopper.user) > 1 {
+		p.changeCart() // or a long run would soon have no outsize cart left
+		return
+	}
 	p.about("cart", p.shopper.user)
 	p.send(request{level: command.Causal, write: true, then: (*page).clearedCart, otherwise: (*page).clearFailed}, "DEL")
 }

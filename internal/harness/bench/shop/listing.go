@@ -90,7 +90,7 @@ func (p *page) editItem() {
 	p.send(request{
 		level: command.Causal, write: true, alsoToken: owner.token,
 		then: (*page).wroteListing, otherwise: (*page).editFailed,
-	}, "SET", p.stamped(nil, p.written, p.shop.options.Listing))
+	}, "SET", p.stamped(nil, p.written, p.shop.options.listingSize(p.random)))
 }
 
 // claimItem picks, by popularity, one of the worker's items that is not being edited.

@@ -109,7 +109,7 @@ type loader struct {
 }
 
 func (s *Shop) loadSweeps(progress *Progress) (sweeps []*sweep) {
-	options := &s.options
+	options, further := &s.options, s.furtherMessages()
 	var regions []hlc.Region
 	for region := range hlc.Region(hlc.Regions) {
 		if options.Generators == 1 || options.Shares[region] > 0 {
@@ -121,12 +121,13 @@ func (s *Shop) loadSweeps(progress *Progress) (sweeps []*sweep) {
 		count int
 		write func(*loader, int)
 	}{
-		{command.Causal, options.Items, func(l *loader, item int) { l.value("listing", item, options.Listing) }},
+		{command.Causal, options.Items, func(l *loader, item int) { l.value("listing", item, options.listingSize(l.random)) }},
 		{command.Causal, options.Items, func(l *loader, item int) { l.value("price", item, options.Line) }},
 		{command.Causal, options.Items + 1, func(l *loader, item int) { l.count("views", item, 0) }},
 		{command.Strong, options.Items + 1, func(l *loader, item int) { l.count("stock", item, s.loadedStock(item)) }},
 		{command.Causal, options.Users * min(options.CartLines, 1), (*loader).cart},
-		{command.Causal, options.Users * options.ThreadEntries, (*loader).message},
+		{command.Causal, options.Users * options.ThreadEntries, func(l *loader, index int) { l.message(index % options.Users) }},
+		{command.Causal, len(further), func(l *loader, index int) { l.message(further[index]) }},
 	} {
 		own := shareOf(each.count, options.Generator, options.Generators)
 		progress.Total.Add(int64(own))
@@ -171,8 +172,8 @@ func (l *loader) cart(user int) {
 }
 
 // message has no ONCE id: a repeat only makes a thread one entry longer.
-func (l *loader) message(index int) {
-	l.name = l.key(l.name, "thread", index%l.options.Users)
+func (l *loader) message(user int) {
+	l.name = l.key(l.name, "thread", user)
 	l.text = stamp(l.text, l.name, answersNone, loadedVersion, l.options.Message, l.random)
 	l.call.Encode(l.guarantee, "XADD", l.name, nextID, answersField, answersNone, textField, l.text)
 }

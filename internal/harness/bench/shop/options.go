@@ -22,6 +22,8 @@ type Shape struct {
 	Message       Size   `json:"message_bytes"`
 	Hold          Size   `json:"hold_bytes"`
 	Line          Size   `json:"line_bytes"` // of a price or a cart line
+	// OutsizePercent of the listings, carts and threads are many times their usual size. See outsize.go.
+	OutsizePercent float64 `json:"outsize_percent,omitempty"`
 }
 
 // Options describes the data and the traffic, all but its rate.
@@ -99,7 +101,7 @@ func (o *Options) Validate() error {
 		return errors.New("give at least 100 items and 100 users for each generator")
 	case min(o.CartLines, o.ThreadEntries) < 0 || o.FlashStock < 0:
 		return errors.New("cart lines, thread entries and stock cannot be negative")
-	case min(o.Zipf, o.FlashRate, o.HotCountRate, o.StrongPercent) < 0 || o.StrongPercent > 100:
+	case min(o.Zipf, o.FlashRate, o.HotCountRate, o.StrongPercent, o.OutsizePercent) < 0 || max(o.StrongPercent, o.OutsizePercent) > 100:
 		return errors.New("skew and rates cannot be negative, and a percentage is at most 100")
 	case sum(o.Shares[:]) <= 0 || sum(o.FlashShares[:]) <= 0:
 		return errors.New("at least one region must send")

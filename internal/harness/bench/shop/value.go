@@ -24,15 +24,11 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// filler is random text, so values compress no better than real ones would.
+// filler is random bytes, so that values do not compress.
 var filler = sync.OnceValue(func() []byte {
-	const alphabet = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789 ."
-	random := rand.New(rand.NewPCG(0, 0))
-	text := make([]byte, 4*command.MaxValueBytes)
-	for index := range text {
-		text[index] = alphabet[random.IntN(len(alphabet))]
-	}
-	return text
+	noise := make([]byte, 4*command.MaxValueBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
+	return noise
 })
 
 func (s Size) draw(random *rand.Rand) int {
