@@ -56,7 +56,7 @@ No node was restarted. But two slow machines lost their shards' spans, so the re
 
 **The stall is gone, but a cold heal at full load is still slow. The returning region fails a quarter to a half of its requests meanwhile, and in two runs of four it did not catch up under load.**
 
-- A sender that has given up a span does not try again for that target. One such stream then keeps its whole region from leaping. This should be mended first.
+- A sender that has given up a span does not try again for that target. One such stream then keeps its whole region from leaping. [That has since been mended](bugs/A400-spans-given-up-for-good.md).
 - A region leaps only when its slowest stream is ready. A busy lane merges one span at a time, and only six of them during the cut.
 - The streams that are ready go on by batches meanwhile. Whatever has come in batches must be revealed after the next leap, key by key from the disk, and the shard refuses requests until then.
 - During the fold, a cold key that is in a span costs a second read. These machines were at their limit without that. At the pace that gives way to clients, the fold of 920 MiB was going to take 15 to 25 minutes. With no load it took about two.

@@ -30,6 +30,8 @@ type flow struct {
 	unrevealed []shipment
 	progressAt time.Duration // when the region last received more, or was owed nothing
 	revealedAt time.Duration // when it last revealed more, or had nothing left to
+	// committingAt is when it last said that more of the stream, in batches or in spans, was on its way into its log.
+	committingAt time.Duration
 	// pausedUntil is when the Pace allows the next chunk of a backlog.
 	pausedUntil time.Duration
 	spans       spanFlow
@@ -88,7 +90,7 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 	r, now := &e.remotes[region], e.Clock.Elapsed()
 	for origin := range hlc.Region(hlc.Regions) {
 		theirs, f := r.streams[origin], &r.flows[origin]
-		if f.sent <= theirs.Closed || now-f.progressAt > f.patience(theirs.Closed)+e.Peers.RoundTrip(r.node) {
+		if f.sent <= theirs.Closed || now-max(f.progressAt, f.committingAt) > f.patience(theirs.Closed)+e.Peers.RoundTrip(r.node) {
 			f.rewind(theirs.Closed, now)
 		}
 		retainedAfter, last, _ := e.Machine.Retained(origin)

@@ -39,6 +39,9 @@ type arrival struct {
 	closed hlc.Timestamp
 }
 
+// busy reports whether any command waits or is submitted.
+func (in *intake) busy() bool { return in.waitingBytes+in.submittedBytes > 0 }
+
 // dropBatches keeps a span from waiting behind the batches that it stands for. If it fails they are sent again.
 func (in *intake) dropBatches() {
 	in.waiting = slices.DeleteFunc(in.waiting, func(next arrival) bool { return next.closed != 0 })
@@ -190,13 +193,19 @@ func (e *Exchange) feed(origin hlc.Region) {
 		if in.submittedBytes >= e.ChunkBytes { // no more goes in until this is applied
 			submit = e.Group.Submit
 		}
-		submit(command, e.commitDeadline()+consensus.TimeToCarry(len(command)), func(result consensus.ProposalResult) {
+		// A leader's own command is not lost before it has waited for LongestStep, and to give it up sooner would gain nothing.
+		deadline := e.commitDeadline() + consensus.TimeToCarry(len(command)) + peers.LongestStep
+		submit(command, deadline, func(result consensus.ProposalResult) {
 			if e.term != term {
 				return
 			}
-			if in.submittedBytes -= len(command); result != consensus.Applied || e.Machine.Outcome().Refused {
+			in.submittedBytes -= len(command)
+			switch {
+			case result == consensus.InDoubt && len(in.waiting) > 0:
+				// It is most likely in the log. If not, the next one is refused.
+			case result != consensus.Applied || e.Machine.Outcome().Refused:
 				*in = intake{submittedBytes: in.submittedBytes}
-			} else if took > 0 || len(command) >= e.ChunkBytes {
+			case took > 0 || len(command) >= e.ChunkBytes:
 				e.noteApplied(in, len(command))
 			}
 		})

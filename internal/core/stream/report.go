@@ -4,6 +4,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -51,6 +52,9 @@ type report struct {
 	rewrittenFrom hlc.Timestamp
 
 	spans spanReport
+	// committing says, from version.Sixth on, of which streams the leader has received more than this report shows.
+	// That is on its way into the log, and must not be sent again however long it takes.
+	committing [hlc.Regions]bool
 }
 
 func (r *report) reconciling() bool { return r.question != 0 }
@@ -127,11 +131,17 @@ func (e *Exchange) wantsRelay(origin hlc.Region) bool {
 // sendReport goes to all of a region's replicas while it is not known which leads.
 func (e *Exchange) sendReport(region hlc.Region) {
 	e.reports++
+	own := e.reported
+	if e.Peers.Version() >= version.Sixth {
+		for origin := range hlc.Region(hlc.Regions) {
+			own.committing[origin] = e.intakes[origin].busy() || e.Machine.Position(origin).Closed > own.streams[origin].Closed
+		}
+	}
 	for _, node := range e.Cluster.HoldersIn(e.Shard, region) {
 		if !e.heard(region) || node == e.remotes[region].node {
 			e.send(node, reportMessage, func(w *wire.Writer) {
 				w.Uint(e.reports)
-				e.reported.encode(w)
+				own.encode(w)
 			})
 		}
 	}
@@ -151,7 +161,11 @@ func (e *Exchange) onReport(from topology.NodeID, sequence uint64, theirs report
 	}
 	newLeader := theirs.term != r.term || !e.heard(region)
 	for origin := range r.flows {
-		r.flows[origin].acknowledge(r.streams[origin], theirs.streams[origin], newLeader || theirs.question != r.question, now)
+		f := &r.flows[origin]
+		f.acknowledge(r.streams[origin], theirs.streams[origin], newLeader || theirs.question != r.question, now)
+		if theirs.committing[origin] {
+			f.committingAt = now
+		}
 	}
 	r.report, r.sequence, r.node, r.reportedAt, r.heardAt = theirs, sequence, from, now, now
 	if theirs.reconciling() {
@@ -188,7 +202,16 @@ func (r *report) encode(w *wire.Writer) {
 		held.lineage.Encode(w)
 		w.Uint(uint64(held.contradicts))
 	}
-	r.spans.encode(w)
+	// A report ends early if all the rest is zero.
+	committing := r.committing != [hlc.Regions]bool{}
+	if committing || r.spans != (spanReport{}) {
+		r.spans.encode(w)
+	}
+	if committing {
+		for _, flag := range r.committing {
+			w.Bool(flag)
+		}
+	}
 }
 
 func decodeReport(r *wire.Reader) report {
@@ -203,6 +226,13 @@ func decodeReport(r *wire.Reader) report {
 			regional.DecodePosition(r), r.Stamp(), r.Stamp(), r.ShortStamp(), r.Bool(), regional.DecodeLineage(r), r.ShortStamp(),
 		}
 	}
-	decoded.spans = decodeSpanReport(r)
+	if r.More() {
+		decoded.spans = decodeSpanReport(r)
+	}
+	if r.More() {
+		for origin := range decoded.committing {
+			decoded.committing[origin] = r.Bool()
+		}
+	}
 	return decoded
 }

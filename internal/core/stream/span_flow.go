@@ -14,6 +14,8 @@ import (
 //
 // Batches alone always get a region there in the end. A stream's batches rest while its spans are being merged and
 // sent, since replaying them is the work that spans save. They go on as soon as that stops for any reason.
+// A region that is only slow has not stopped. Nor are spans given up for good, since a region leaps only when all of its
+// streams can, and batches alone may never gain on the load.
 const (
 	// leapGrace is how long batches go on resting once a region has all of a stream's spans, for the other shards' sake.
 	leapGrace = 2 * time.Second
@@ -21,12 +23,17 @@ const (
 	spanPatience = 5 * time.Second
 	// mostSetbacks is likewise how often it may lose what it had of a span, as it does if the checksum is wrong.
 	mostSetbacks = 2
+	// Spans that have been given up are tried again after a pause, which doubles each time for one goal, so that batches
+	// get most of the time if spans never work. The first is short enough for the merge to be kept.
+	firstSpanPause, longestSpanPause = 2 * time.Second, time.Minute
 )
 
 // spanFlow is one stream's spans on their way to one region.
 type spanFlow struct {
 	// goal is the region's, if the stream is going there by spans, and forgone one for which that has been given up.
 	goal, forgone hlc.Timestamp
+	// That was at forgoneAt, and lasts for the pause.
+	forgoneAt, pause time.Duration
 	// hopefulAt is when the region last took more, or had nothing ready for it yet and was not heldUpByThird.
 	hopefulAt time.Duration
 	setbacks  int
@@ -42,11 +49,24 @@ type spanFlow struct {
 
 type spanShipment struct{ endBlock, size int }
 
+// forgo leaves the stream to its batches for a while.
+func (f *spanFlow) forgo(now time.Duration) {
+	if f.forgone != f.goal {
+		f.pause = 0
+	}
+	f.forgone, f.forgoneAt = f.goal, now
+	f.pause = min(max(2*f.pause, firstSpanPause), longestSpanPause)
+}
+
+func (f *spanFlow) forgoes(goal hlc.Timestamp, now time.Duration) bool {
+	return goal == f.forgone && now-f.forgoneAt < f.pause
+}
+
 // shipSpans sends a region the next part of a stream's spans, and reports whether its batches should rest.
 func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 	r, now := &e.remotes[region], e.Clock.Elapsed()
 	theirs, f := &r.spans.streams[origin], &r.flows[origin].spans
-	if theirs.goal == 0 || theirs.goal == f.forgone || !e.maySpan(region, origin) {
+	if theirs.goal == 0 || f.forgoes(theirs.goal, now) || !e.maySpan(region, origin) {
 		f.goal = 0
 		return e.expectsTarget(r) // it asks for relays too, until it has heard the third region
 	}
@@ -60,25 +80,33 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 		// By batches the quicker of two regions would show what the slower lacks, and stop the strong requests there.
 		// A region whose machines lag is not waited for, since the sender's own strong requests would wait as long.
 		third := e.region.Third(region)
-		if origin == e.region && e.awaitsOwnSpan(third) && !e.lags(third) {
+		if origin == e.region && e.awaitsOwnSpan(third) && !e.isSlowWithOwnSpan(third) {
 			f.hopefulAt = now
 			r.flows[origin].revealedAt = now
 		}
 		return e.restsForCopy(r, origin) || now-f.hopefulAt < leapGrace
 	}
-	hopeless := now-f.hopefulAt > spanPatience+e.stalledAfter(region) || f.setbacks > mostSetbacks
+	patience := spanPatience + e.stalledAfter(region)
+	hopeless := now-max(f.hopefulAt, r.flows[origin].committingAt) > patience || f.setbacks > mostSetbacks
 	if hopeless || origin == e.region && e.chainCrawls(region) {
 		e.Counters["spans given up"]++
-		f.forgone = f.goal
+		f.forgo(now)
 		return false
 	}
-	r.flows[origin].revealedAt = now // it has not stalled, and so must not lose its backlog
+	if now-f.hopefulAt <= patience {
+		r.flows[origin].revealedAt = now // it has not stalled, and so must not lose its backlog
+	}
 	if origin == e.region {
 		e.shipOwnSpan(region)
 	} else {
 		e.relaySpan(r, origin)
 	}
 	return true
+}
+
+// isSlowWithOwnSpan reports whether a region that awaits this one's span is too slow for the other to wait on it.
+func (e *Exchange) isSlowWithOwnSpan(region hlc.Region) bool {
+	return e.lags(region) || e.Clock.Since(e.remotes[region].flows[e.region].spans.hopefulAt) > spanPatience
 }
 
 // restsForCopy reports whether batches would overtake a stream's whole spans, while their region gets nearer to the leap
@@ -138,7 +166,7 @@ func (e *Exchange) nextBlock(r *remote, offered *regional.Span) (block int, due 
 	f.taken = taken
 	f.inFlight = slices.DeleteFunc(f.inFlight, func(s spanShipment) bool { return taken > 0 && s.endBlock <= taken })
 	lost := len(f.inFlight) > 0 &&
-		now-f.progressAt > resendAfter+consensus.TimeToCarry(f.inFlight[0].size)+e.Peers.RoundTrip(r.node)
+		now-max(f.progressAt, r.flows[offered.Origin].committingAt) > resendAfter+consensus.TimeToCarry(f.inFlight[0].size)+e.Peers.RoundTrip(r.node)
 	if lost {
 		e.Counters["span windows resent"]++
 	}
@@ -197,7 +225,7 @@ func (e *Exchange) chainCrawls(region hlc.Region) bool {
 func (e *Exchange) heldUpByThird(region hlc.Region) bool {
 	third := e.region.Third(region)
 	noMemory := e.own == nil && !e.mayMerge() || e.own != nil && e.own.finished()
-	return noMemory && e.awaitsOwnSpan(third) && e.lags(third) && !e.lags(region)
+	return noMemory && e.awaitsOwnSpan(third) && e.isSlowWithOwnSpan(third) && !e.lags(region)
 }
 
 func (e *Exchange) shipOwnSpan(region hlc.Region) {

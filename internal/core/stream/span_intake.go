@@ -38,7 +38,7 @@ func decodeSpanHolding(r *wire.Reader) spanHolding {
 	return spanHolding{r.ShortStamp(), r.ShortStamp(), r.Uint(), int(uint32(r.Uint())), r.ShortStamp(), r.ShortStamp()}
 }
 
-// spanReport ends a report, unless it is zero.
+// spanReport is what a report says of spans.
 type spanReport struct {
 	// aiming means that the region has yet to reach the target.
 	aiming, folding bool
@@ -46,9 +46,6 @@ type spanReport struct {
 }
 
 func (s *spanReport) encode(w *wire.Writer) {
-	if *s == (spanReport{}) {
-		return
-	}
 	w.Bool(s.aiming)
 	w.Bool(s.folding)
 	for origin := range s.streams {
@@ -57,9 +54,6 @@ func (s *spanReport) encode(w *wire.Writer) {
 }
 
 func decodeSpanReport(r *wire.Reader) (s spanReport) {
-	if !r.More() {
-		return s
-	}
 	s.aiming = r.Bool()
 	s.folding = r.Bool()
 	for origin := range s.streams {
@@ -255,7 +249,7 @@ func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
 		accepted = blocks
 	}
 	// With nothing on its way, the machine's word is the latest. It may have discarded what it had.
-	if in.spanID == part.ID && in.waitingBytes+in.submittedBytes > 0 {
+	if in.spanID == part.ID && in.busy() {
 		accepted = max(accepted, in.spanBlocks)
 	}
 	end := part.First + len(part.Content)
