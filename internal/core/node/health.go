@@ -65,8 +65,8 @@ func (s *watchedStore) ScanLater(read, done func()) {
 	disk.ScanLater(s.Store, read, func() { s.post(done) })
 }
 
-func (s *watchedStore) ScanFamily(span disk.Span, visit func(key, value []byte) bool) {
-	disk.ScanFamily(s.Store, span, visit)
+func (s *watchedStore) ScanFamily(span disk.Span, mostBytes int, visit func(key, value []byte) bool) (small bool) {
+	return disk.ScanFamily(s.Store, span, mostBytes, visit)
 }
 
 func (s *watchedStore) slow() bool {

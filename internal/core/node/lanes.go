@@ -41,6 +41,8 @@ type shared struct {
 	// confirmFor is the latest ticket for which every shard should have a confirmation, by confirmBy.
 	confirmFor, confirmBy atomic.Uint64
 
+	coldReads atomic.Int32 // that wait for the disk
+
 	reach atomic.Pointer[frontier.Reach]
 	// floods counts the signs that the node is offered more than it can do.
 	floods atomic.Uint64

@@ -184,6 +184,7 @@ type Node struct {
 	breakers     []breaker     // by shard
 	forwarder    forwarder
 	blocking     blocking
+	loads        loads
 	lulls        [hlc.Regions]lull
 	catchUp      catchUp
 	absences     absences

@@ -31,15 +31,19 @@ const LongestAttempt = peers.LongestDelay + command.LongestWait + peers.MostStep
 // a record of its own to work in. The reply is appended to buffer.
 // Now is the monotonic time, as events are told it, and must have been read after the request arrived.
 func (n *Node) TryRead(now Time, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
-	if request.Level == command.Strong || request.Operation.Writes() || request.Operation.SpansShard() {
+	if !mayTryRead(request) {
 		return response, false
 	}
 	held := n.Replica(topology.ShardOf(request.Key, len(n.shared.replicas)))
-	if held == nil || request.Step != 0 || !n.knownActive(request.LeastVersion()) {
+	if held == nil || !n.knownActive(request.LeastVersion()) {
 		return response, false
 	}
 	response, answered = held.TryRead(now.Monotonic, now.Wall, request, record, buffer)
 	return response, answered && !response.Drained
+}
+
+func mayTryRead(request *command.Request) bool {
+	return request.Level != command.Strong && !request.Operation.Writes() && !request.Operation.SpansShard() && request.Step == 0
 }
 
 // Ticket returns the ticket of the bare requests that have arrived by now. Any goroutine may call it at any time.
@@ -167,6 +171,9 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 	if !writes {
 		n.Pace.NoteRead(n.Clock.Elapsed())
 	}
+	if !writes && request.Level != command.Strong {
+		n.Counters["weaker reads that reached a lane"]++
+	}
 	if held != nil && !writes && n.mayReadAtOnce(held, request) {
 		if response, answered = held.Read(request); answered {
 			return response, true
@@ -233,8 +240,7 @@ func (n *Node) begin(request *command.Request, counted *throttle.Throttle, done 
 		counted.Begin(claim)
 	}
 	began, local := n.Clock.Elapsed(), request.Level != command.Strong && request.Operation.Writes() && n.Frontier.Includes(request.Past.Vector)
-	// Deadlines are noticed only at ticks.
-	deadline := n.Clock.Elapsed() + min(request.Timeout, command.LongestWait) - min(2*busyTick, request.Timeout/4)
+	deadline := n.Clock.Elapsed() + Patience(request)
 	c := &replica.Call{Call: call.Call{Request: request, Deadline: deadline}, BeganAt: began}
 	c.Done = func(response command.Response) {
 		invariant.Check(11, !c.Answered, "a call was answered twice")

@@ -51,6 +51,8 @@ func (n *Node) Status() status.Node {
 	report.TimeDoubtMilliseconds = now.Latest.Sub(now.Earliest).Milliseconds()
 	report.Counters["keys read by the core"] = uint64(n.Cache.Waits())
 	report.Counters["keys fetched"] = uint64(n.Cache.Fetched())
+	report.Counters["reads from disk"] += n.loads.ended.Load()
+	report.Counters["cold reads that needed no lane"] = n.loads.answered.Load()
 	if n.Owns(directory.Shard) {
 		n.describeRivalMaps(&report)
 	}

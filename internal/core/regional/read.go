@@ -38,6 +38,7 @@ func (m *Machine) PublishView(closed hlc.Timestamp, until time.Duration) {
 		m.data.view.Store(nil)
 		return
 	}
+	m.Table().Post()
 	covered := m.repair.shownFrontier()
 	covered[m.region] = closed
 	var confirmed uint64

@@ -95,7 +95,7 @@ func (r *Replica) awaitTiedKeys(c *Call, b *bundle, reply []byte) {
 	r.enter(c, timeline.Disk)
 	r.waitlist.Await(&c.Call, func() *command.Error {
 		if b.fetches > 0 {
-			return errSlowDisk
+			return ErrSlowDisk
 		}
 		return nil
 	}, func() { r.publish(c, reply) })

@@ -46,7 +46,7 @@ func (r *Replica) readLarge(c *Call, record *table.Record) {
 		return
 	}
 	share.spend(evaluate.MissCost(record, &c.Command, reply))
-	obstacle := errSlowDisk
+	obstacle := ErrSlowDisk
 	started := record.FetchMissed(r.State, c.fetchRounds, func() {
 		obstacle = nil
 		r.fetches++

@@ -262,7 +262,7 @@ func (r *Replica) readInTurn(view disk.View, work, done func()) {
 // awaitDisk runs next once finished has been called, unless the call runs out of time first.
 func (r *Replica) awaitDisk(c *Call, next func()) (finished func()) {
 	r.enter(c, timeline.Disk)
-	obstacle, user := errSlowDisk, c.User
+	obstacle, user := ErrSlowDisk, c.User
 	r.scans.waiting = append(r.scans.waiting, user)
 	r.waitlist.Park(&c.Call, func() *command.Error { return obstacle }, next)
 	return func() {

@@ -19,11 +19,13 @@ import (
 var (
 	errNoRegionalQuorum = command.Errorf(command.NoQuorum, "this key's replicas in the region have no working majority; retry, or run tidemark status")
 	errNotReceived      = command.Errorf(command.NoQuorum, "no replica of this key that can be reached has all that the token names; retry")
-	errSlowDisk         = command.Errorf(command.Overloaded, "this node's disk is slow; retry at another node")
 	errCongested        = command.Errorf(command.Overloaded, "this key's shard has more writes than it can take; retry later")
 	errAlone            = command.Errorf(command.NoQuorum, "only one of this key's replicas in the region is left, and a write needs two; retry later, or run tidemark status")
 	errRepairing        = command.Errorf(command.NoQuorum, "this region is checking or repairing its copy of the key; retry, or run tidemark status")
 )
+
+// ErrSlowDisk is for a request whose time ran out while it waited for its key.
+var ErrSlowDisk = command.Errorf(command.Overloaded, "this node's disk is slow; retry at another node")
 
 // TryRead is Read for any goroutine, as of the latest Flush.
 func (r *Replica) TryRead(now time.Duration, wall time.Time, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
@@ -223,7 +225,7 @@ func (r *Replica) fetch(c *Call, start func(disk.Store, string, []byte, func()),
 	}
 	r.Counters["reads from disk"]++
 	r.enter(c, timeline.Disk)
-	obstacle := errSlowDisk
+	obstacle := ErrSlowDisk
 	start(r.State, c.User, c.Key, func() { obstacle, r.fetches = nil, r.fetches+1 })
 	awaitDisk(r.waitlist.Await, c, &obstacle, next)
 }

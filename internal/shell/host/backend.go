@@ -31,14 +31,20 @@ var spareRecords = sync.Pool{New: func() any { return new(table.Record) }}
 
 // TryRead implements server.Backend.
 func (h *host) TryRead(request *command.Request, at time.Time, buffer []byte) (command.Response, bool) {
-	if h.removal.removed.Load() || h.watchdog.withdrawn() {
+	if !h.mayRead() {
 		return command.Response{}, false
 	}
 	record := spareRecords.Get().(*table.Record)
 	defer spareRecords.Put(record)
+	return h.core.TryRead(h.timeForReads(at), request, record, buffer)
+}
+
+func (h *host) mayRead() bool { return !h.removal.removed.Load() && !h.watchdog.withdrawn() }
+
+func (h *host) timeForReads(at time.Time) node.Time {
 	now := h.loop.timeAt(at)
 	now.Monotonic = h.loop.sleep.atLatest(now)
-	return h.core.TryRead(now, request, record, buffer)
+	return now
 }
 
 // Ticket implements server.Backend.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/peers"
@@ -181,8 +182,22 @@ func (l *lane) receive(from topology.NodeID, frames [][]byte) {
 
 // Serve implements server.Backend. Calls start in their order only within a lane.
 func (h *host) Serve(calls []server.Call) {
-	if len(h.lanes) == 1 {
-		h.lanes[0].intake.offer(slices.Clone(calls))
+	var rest []server.Call
+	now := time.Now()
+	for place, call := range calls {
+		if place >= mostTriedCalls || !h.serveCold(call, now) {
+			rest = append(slices.Grow(rest, len(calls)-place), call)
+		}
+	}
+	if len(rest) > 0 {
+		h.serveInLanes(rest)
+	}
+}
+
+// serveInLanes takes ownership of the calls.
+func (h *host) serveInLanes(calls []server.Call) {
+	if len(h.lanes) == 1 || len(calls) == 1 {
+		h.lanes[h.core.LaneFor(calls[0].Request.Key).Lane()].intake.offer(calls)
 		return
 	}
 	var counts [node.MostLanes]int

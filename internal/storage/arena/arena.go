@@ -69,6 +69,8 @@ type Arena struct {
 	latest lookup
 
 	index index
+	// outside counts by their hashes the keys that have been moved out. Each part is under the mutex of the index's.
+	outside [parts]map[uint64]int
 	// segments has where each begins. Every search reads it, so it is a third the size of a list of slices.
 	segments atomic.Pointer[[]*byte]
 }
@@ -148,17 +150,34 @@ func (a *Arena) fetch(found slot) {
 	prefetch.Bytes(rest[:min(len(rest), found.earlyBytes())])
 }
 
+// Presence is what a search finds.
+type Presence uint8
+
+// A key is Outside from MoveOut to Forget, unless it has an entry again. So, very seldom, is one with the same hash.
+const (
+	Absent Presence = iota
+	Held
+	Outside
+)
+
 // Read appends an entry's content to buffer, and counts as a Use.
 func (a *Arena) Read(owner Owner, key, buffer []byte) (content []byte, found bool) {
+	content, presence := a.Search(owner, key, buffer)
+	return content, presence == Held
+}
+
+// Search is Read for a caller that must know why there is no entry.
+func (a *Arena) Search(owner Owner, key, buffer []byte) (content []byte, presence Presence) {
 	hashed := a.hash(owner, key)
 	mutex := a.index.lock(hashed)
-	e, _ := a.find(hashed, owner, key)
-	if e != nil {
-		buffer = append(buffer, e.content()...)
+	if e, _ := a.find(hashed, owner, key); e != nil {
+		buffer, presence = append(buffer, e.content()...), Held
 		a.reward(e)
+	} else if a.outside[byte(hashed)][hashed] > 0 {
+		presence = Outside
 	}
 	mutex.Unlock()
-	return buffer, e != nil
+	return buffer, presence
 }
 
 // Get is Read without the Use, and only for the goroutine that changes the arena.
@@ -209,12 +228,26 @@ func (a *Arena) Advance() {
 	a.expected = a.expected[:0]
 }
 
-// Delete removes an entry, if there is one.
-func (a *Arena) Delete(owner Owner, key []byte) {
+// MoveOut removes a key's entry, if there is one, because its owner now keeps the content elsewhere.
+func (a *Arena) MoveOut(owner Owner, key []byte) {
 	hashed := a.hash(owner, key)
 	defer a.index.lock(hashed).Unlock()
 	if e, where := a.find(hashed, owner, key); e != nil {
 		a.kill(hashed, e, where)
+	}
+	if a.outside[byte(hashed)] == nil {
+		a.outside[byte(hashed)] = map[uint64]int{}
+	}
+	a.outside[byte(hashed)][hashed]++
+}
+
+// Forget ends one MoveOut.
+func (a *Arena) Forget(owner Owner, key []byte) {
+	hashed := a.hash(owner, key)
+	defer a.index.lock(hashed).Unlock()
+	counts := a.outside[byte(hashed)]
+	if counts[hashed]--; counts[hashed] == 0 {
+		delete(counts, hashed)
 	}
 }
 

@@ -46,7 +46,7 @@ func TestArenaHoldsAllButWhatItEvicted(t *testing.T) {
 		}
 		if random.IntN(8) == 0 {
 			delete(held, string(key))
-			cache.Delete(1, key)
+			cache.MoveOut(1, key)
 		} else {
 			held[string(key)] = bytes.Repeat([]byte{byte(step)}, 1+random.IntN(200))
 			cache.Put(1, key, held[string(key)])

@@ -55,18 +55,22 @@ func ScanLater(store Store, read, done func()) {
 // need visit none. A Reader that has a method of this name does it in one search, of the rows as they are at one moment,
 // so visit may stop once it has as many as the first says there are. Any other may show a first row that is older than the
 // rest. It therefore gives all the rest or none, whatever visit then returns.
-func ScanFamily(reader Reader, span Span, visit func(key, value []byte) bool) {
+//
+// It may give up rather than read a row of more than about mostBytes, and then reports false.
+func ScanFamily(reader Reader, span Span, mostBytes int, visit func(key, value []byte) bool) (small bool) {
 	scanner, scans := reader.(interface {
-		ScanFamily(span Span, visit func(key, value []byte) bool)
+		ScanFamily(span Span, mostBytes int, visit func(key, value []byte) bool) (small bool)
 	})
 	if scans {
-		scanner.ScanFamily(span, visit)
-	} else if first, found := reader.Get(span.Start); found && visit(span.Start, first) {
+		return scanner.ScanFamily(span, mostBytes, visit)
+	}
+	if first, found := reader.Get(span.Start); found && visit(span.Start, first) {
 		reader.Scan(Span{append(slices.Clip(span.Start), 0), span.End}, Ascending, func(key, value []byte) bool {
 			visit(key, value)
 			return true
 		})
 	}
+	return true
 }
 
 // View is a Reader of one moment. It holds disk space until it is closed.

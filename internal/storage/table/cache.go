@@ -108,6 +108,7 @@ func (c *Cache) register(table *Table) {
 }
 
 func (c *Cache) forget(table *Table) {
+	table.posted.Store(nil) // first, since the cache is about to lose changes that the disk lacks
 	for _, record := range table.large {
 		c.release(record)
 	}
@@ -138,7 +139,7 @@ func (r *Record) storeEncoded(encodedHead []byte) {
 		return
 	}
 	if r.memory == 0 {
-		c.packed.Delete(r.table.owner, r.key)
+		c.packed.MoveOut(r.table.owner, r.key)
 		r.table.large[string(r.key)], c.large = r, append(c.large, r)
 		if r.table.working == r {
 			r.table.working = new(Record)
@@ -176,6 +177,7 @@ func (c *Cache) release(r *Record) {
 	if r.memory != 0 {
 		c.largeSize, r.memory = c.largeSize-r.memory, 0
 		delete(r.table.large, string(r.key))
+		c.packed.Forget(r.table.owner, r.key)
 	}
 }
 

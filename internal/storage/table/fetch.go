@@ -1,7 +1,7 @@
 package table
 
 import (
-	"bytes"
+	"math"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -275,33 +275,50 @@ func (f *pendingFetch) start(own *fetcher) {
 
 // read runs in the background.
 func (r *Record) read(space disk.Space, entriesToo bool) (size int) {
-	end := appendRowKey(make([]byte, 0, len(space.Prefix)+len(r.key)+3), space, r.key, afterLastName)
+	size, whole := r.readSmall(space, entriesToo, math.MaxInt)
+	if !whole {
+		r.elements, r.knownFrom = readElements(space, r.key, &r.head)
+		for _, read := range r.elements {
+			size += elementOverhead + read.size()
+		}
+	}
+	return size
+}
+
+// readSmall reports whether it has got all that is wanted of a key. It stops at the head of a collection that is not worth
+// having whole, and may stop anywhere in a key of more than mostBytes.
+func (r *Record) readSmall(space disk.Space, entriesToo bool, mostBytes int) (size int, whole bool) {
+	end := appendRowKey(r.room.Bytes(len(space.Prefix)+len(r.key)+3), space, r.key, afterLastName)
 	start := slices.Clip(end[:len(end)-len(afterLastName)])
-	wantsElements, lacking := false, 0
-	disk.ScanFamily(space.Reader, disk.Span{Start: start, End: end}, func(rowKey, row []byte) bool {
+	whole, lacking := true, 0
+	small := disk.ScanFamily(space.Reader, disk.Span{Start: start, End: end}, mostBytes, func(rowKey, row []byte) bool {
+		if whole = whole && size+len(row) <= mostBytes; !whole {
+			return false
+		}
+		row = append(r.room.Bytes(len(row)), row...)
 		if len(rowKey) > len(start) {
-			r.elements = append(r.elements, element{name: string(rowKey[len(start):]), row: bytes.Clone(row)})
+			read := element{name: r.room.Text(rowKey[len(start):]), row: row}
+			r.elements = append(r.elements, read)
+			size += elementOverhead + read.size()
 			lacking--
 			return lacking > 0
 		}
-		r.loadHead(bytes.Clone(row), true)
-		wantsElements = r.elementCount > 0 && (entriesToo || !r.hasEntries())
-		if wantsElements && r.small() {
-			lacking = r.rowCount()
-			r.elements, r.knownFrom = make([]element, 0, lacking), ""
+		r.loadHead(row, true)
+		size = r.value.Size()
+		if r.elementCount > 0 && (entriesToo || !r.hasEntries()) {
+			whole = r.small() && r.liveBytes <= mostBytes
+			if whole {
+				lacking = r.rowCount()
+				r.elements, r.knownFrom = slices.Grow(r.elements, lacking), ""
+			}
 		}
 		return lacking > 0
 	})
-	if wantsElements && !r.small() {
-		r.elements, r.knownFrom = readElements(space, r.key, &r.head)
-	}
-	for _, read := range r.elements {
-		size += elementOverhead + read.size()
-	}
-	return size + r.value.Size()
+	return size, whole && small
 }
 
-func (t *Table) adopt(fetched *Record) {
+// adopt reports whether the key has become a large record, which keeps the memory of what was fetched.
+func (t *Table) adopt(fetched *Record) (large bool) {
 	record, cached := t.cached(fetched.key, getting)
 	if !cached {
 		record.head = fetched.head
@@ -311,4 +328,5 @@ func (t *Table) adopt(fetched *Record) {
 		record.adopt(fetched.elements, fetched.knownFrom)
 	}
 	record.store()
+	return record.memory != 0
 }

@@ -90,18 +90,27 @@ func (r *Record) unpack(t *Table, how access, key []byte) (found bool) {
 	} else {
 		r.packed, found = t.cache.packed.Get(t.owner, key, r.packed[:0])
 	}
-	r.room.Reset()
+	r.reset()
 	r.key = append(r.key[:0], key...)
+	if found {
+		r.decodePacked()
+	}
+	return found
+}
+
+// reset empties a record, and keeps its storage.
+func (r *Record) reset() {
+	r.room.Reset()
 	r.elements = r.elements[:0]
 	r.contents = contents{}
-	if !found {
-		return false
-	}
+}
+
+func (r *Record) decodePacked() {
 	reader := wire.NewReader(r.packed)
 	if r.unpackStub(reader); !reader.More() {
 		r.loadHead(nil, false)
 		reader.Must()
-		return true
+		return
 	}
 	r.knownFrom = text(reader.Blob())
 	count := reader.Count()
@@ -118,7 +127,6 @@ func (r *Record) unpack(t *Table, how access, key []byte) (found bool) {
 		cached.savedBy = r.savedBy
 		rest = rest[end:]
 	}
-	return true
 }
 
 // text views bytes that do not change while their record is in use.

@@ -5,12 +5,13 @@
 // checkpoint. The cache keeps whatever the disk does not have yet, and the log
 // that fed the table makes it durable in between.
 //
-// Only TryRead may be called outside the core's events.
+// Only TryRead and a Load may be used outside the core's events.
 package table
 
 import (
 	"bytes"
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -66,6 +67,7 @@ type Table struct {
 	scores         scoreChanges
 	pinned         int // about the size of the elements that are cached with keys which have changed
 	begun, durable checkpoint
+	posted         atomic.Pointer[posting] // nil while there is no use for a Load
 	rowKey         []byte
 	row            wire.Writer
 
@@ -120,6 +122,7 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 		t.scores.saved()
 		t.dropExcerpts()
 		t.durable = t.begun
+		t.Post()
 	}
 }
 
@@ -162,10 +165,22 @@ func (t *Table) Peek(key []byte) *Record {
 }
 
 // TryRead is Peek for any goroutine, which brings a record of its own to fill.
-// It misses more: all but the small keys that are in the cache.
+// It misses more: all but the small keys that are in the cache, or that the record's Load has brought.
 func (t *Table) TryRead(key []byte, into *Record) {
 	layers := t.folding.shared.Load() // first, since the fold may end while an unfolded key is being copied
-	into.missed = !into.unpack(t, reading, key) || layers.mayAddTo(key, into.mark)
+	var presence arena.Presence
+	into.packed, presence = t.cache.packed.Search(t.owner, key, into.packed[:0])
+	into.reset()
+	into.key = append(into.key[:0], key...)
+	known := presence == arena.Held
+	if known {
+		into.decodePacked()
+	}
+	folded := !layers.mayAddTo(key, into.mark)
+	if into.load != nil && folded {
+		known = into.load.complete(t, presence)
+	}
+	into.missed = !known || !folded
 	into.peeking = true
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
 )
 
@@ -79,7 +81,45 @@ func (c *call) serve() {
 		c.answer(response)
 		return
 	}
-	lent, wipe := lend(*c.request)
+	if !node.MayBeCold(c.request) || !c.serveCold() {
+		c.serveInLane(c.request)
+	}
+}
+
+// serveCold does as a host does, and reports whether it has taken the call.
+func (c *call) serveCold() (taken bool) {
+	w := c.boot.machine.world
+	_, _, read := c.boot.node.TryColdRead(c.boot.time(), c.request)
+	if !read.Begun() {
+		return false
+	}
+	beganAt, waiting := w.now, true
+	w.After(node.Patience(c.request), func() {
+		c.boot.run(func() {
+			if waiting {
+				waiting = false
+				c.answer(command.Response{Error: replica.ErrSlowDisk})
+			}
+		})
+	})
+	read.Fetch(func() {
+		if !waiting {
+			read.Abandon()
+			return
+		}
+		waiting = false
+		if response, answered := read.Answer(c.request); answered {
+			c.answer(response)
+			return
+		}
+		rest := node.After(w.now-beganAt, c.request)
+		w.After(0, func() { c.lane.run(func() { c.serveInLane(rest) }) })
+	})
+	return true
+}
+
+func (c *call) serveInLane(request *command.Request) {
+	lent, wipe := lend(*request)
 	c.lane.node.Serve(lent, func(response command.Response) {
 		c.answer(response)
 		wipe()

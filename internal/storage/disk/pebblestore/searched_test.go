@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -54,7 +55,7 @@ func TestAFamilyIsScannedInOneSearch(t *testing.T) {
 	later.Put([]byte("0000500d"), []byte("new"))
 	store.writeLarge(t, later)
 	var keys []string
-	disk.ScanFamily(store, disk.Span{Start: []byte("0000500"), End: []byte("0000500z")}, func(key, _ []byte) bool {
+	disk.ScanFamily(store, disk.Span{Start: []byte("0000500"), End: []byte("0000500z")}, math.MaxInt, func(key, _ []byte) bool {
 		keys = append(keys, string(key))
 		return true
 	})

@@ -31,9 +31,10 @@ func (s *Store) Get(key []byte) ([]byte, bool) {
 }
 
 // ScanFamily is for disk.ScanFamily.
-func (s *Store) ScanFamily(span disk.Span, visit func(key, value []byte) bool) {
+func (s *Store) ScanFamily(span disk.Span, _ int, visit func(key, value []byte) bool) (small bool) {
 	s.searches.Add(1)
 	s.reader.scanFamily(span, visit)
+	return true
 }
 
 // measure renews what Shape and Bytes return.

@@ -15,6 +15,8 @@ type query struct {
 	// family is nil unless all the names are of one.
 	family *familyHash
 	access access
+	// mostBlockBytes, unless it is zero, has a reader fail with errLargeBlock rather than read more at once.
+	mostBlockBytes int
 }
 
 // access is how a reader will use the blocks.
@@ -54,6 +56,7 @@ func newCursor(pieces []piece, asked query) *cursor {
 	c := cursors.Get().(*cursor)
 	c.pieces, c.query = pieces, asked
 	c.window.reset(asked.order, asked.access)
+	c.window.mostBytes = asked.mostBlockBytes
 	return c
 }
 

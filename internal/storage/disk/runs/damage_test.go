@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -145,7 +146,7 @@ func TestABadBlockNamesItsTableAndIsNeverReturned(t *testing.T) {
 	for name, read := range map[string]func(*Store){
 		"get": func(s *Store) { s.Get(numbered("t1", 0)) },
 		"fetch": func(s *Store) {
-			s.ScanFamily(disk.Prefixed(numbered("t1", 0)), func(_, _ []byte) bool { return true })
+			s.ScanFamily(disk.Prefixed(numbered("t1", 0)), math.MaxInt, func(_, _ []byte) bool { return true })
 		},
 		"scan":  func(s *Store) { contentOf(s) },
 		"scrub": func(s *Store) { s.survive(s.eachFile(func(f *file) error { return f.verify(ignorePassed) })) },

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -192,7 +193,7 @@ func (w *twins) compareSome(ours, theirs disk.Reader) {
 
 func (w *twins) compareFamily(ours, theirs disk.Reader, family []byte) {
 	span, got, wanted := disk.Span{Start: family, End: append(bytes.Clone(family), '{')}, "", ""
-	disk.ScanFamily(ours, span, func(key, value []byte) bool {
+	disk.ScanFamily(ours, span, math.MaxInt, func(key, value []byte) bool {
 		got += fmt.Sprintf("%q=%x\n", key, value)
 		return true
 	})

@@ -231,18 +231,18 @@ func (s *Store) Scan(span disk.Span, order disk.Order, visit func(key, value []b
 }
 
 // ScanFamily is for disk.ScanFamily. It reads no run that is older than the first row's unless visit wants more.
-func (s *Store) ScanFamily(span disk.Span, visit func(key, value []byte) bool) {
+func (s *Store) ScanFamily(span disk.Span, mostBytes int, visit func(key, value []byte) bool) (small bool) {
 	current := s.hold()
 	defer current.release()
 	position, found := findTable(current.tables, span.Start[:s.layout.Table(span.Start)])
 	if found && current.converted(current.tables[position]) {
-		current.scanFamily(current.tables[position], span, visit)
-		return
+		return current.scanFamily(current.tables[position], span, mostBytes, visit)
 	}
 	first, found := s.get(current, span.Start)
 	if found && visit(span.Start, first) {
 		current.Scan(disk.Span{Start: only(span.Start).to, End: span.End}, disk.Ascending, visit)
 	}
+	return true
 }
 
 // Freeze implements disk.Store.

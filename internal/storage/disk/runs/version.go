@@ -2,6 +2,7 @@ package runs
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -159,11 +160,11 @@ func (v *version) scanTable(t *table, span disk.Span, order disk.Order, visit fu
 }
 
 // scanFamily opens the runs from the newest, until one has the family's first row. Most keys are only that.
-func (v *version) scanFamily(t *table, span disk.Span, visit func(key, value []byte) bool) {
+func (v *version) scanFamily(t *table, span disk.Span, mostBytes int, visit func(key, value []byte) bool) (small bool) {
 	s := v.newScan(t, visit)
 	wanted, overlaps := t.namesIn(span)
 	s.family = hashOf(wanted.from)
-	asked := query{names: wanted, family: &s.family, access: fetching}
+	asked := query{names: wanted, family: &s.family, access: fetching, mostBlockBytes: mostBytes}
 	s.rows.start(nil, asked)
 	defer s.rows.close()
 	unopened, found := len(t.runs), false
@@ -174,13 +175,14 @@ func (v *version) scanFamily(t *table, span disk.Span, visit func(key, value []b
 	}
 	s.advance()
 	if !found || s.rows.deleted || !visit(span.Start, s.rows.value) {
-		return
+		return s.rows.err == nil
 	}
 	for position := range unopened {
 		s.rows.include(t.runs, position, asked)
 	}
 	s.advance()
 	s.offerAll()
+	return s.rows.err == nil
 }
 
 func overlap(a, b disk.Span) disk.Span {
@@ -217,7 +219,7 @@ func (s *tableScan) offerAll() (more bool) {
 }
 
 func (s *tableScan) advance() {
-	if !s.rows.next() && s.rows.err != nil {
+	if !s.rows.next() && s.rows.err != nil && !errors.Is(s.rows.err, errLargeBlock) {
 		s.version.fail(TableError{s.table.Start, s.rows.err})
 	}
 }

@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -14,6 +15,8 @@ const (
 	// A reader uses the cache for this many blocks. A longer scan would only sweep it.
 	mostCachedBlocks = 32
 )
+
+var errLargeBlock = errors.New("the rows are larger than the reader wants")
 
 var (
 	smallWindows = sync.Pool{New: func() any { return new(direct.Buffer(smallWindowBytes + bufferSlack)) }}
@@ -29,6 +32,7 @@ type window struct {
 	low, high int
 	ahead     int // blocks for the next read
 	cacheable int // blocks that may still use the cache
+	mostBytes int // as in query
 
 	first   int     // the number of the first block in content
 	offsets []int64 // where each of those starts, and the last ends
@@ -113,6 +117,9 @@ func (w *window) fill() (err error) {
 		} else {
 			w.offsets = w.offsets[:len(w.offsets)-1]
 		}
+	}
+	if w.mostBytes > 0 && w.size() > w.mostBytes {
+		return errLargeBlock
 	}
 	w.reserve(w.size())
 	w.content, err = w.file.read(*w.buffer, w.offsets[0], w.size())
