@@ -12,6 +12,7 @@ const (
 	converges      = "copies that have the same writes answer alike"
 	staysRemoved   = "what a removal saw never shows again"
 	noLoss         = "a write is hidden only by its latest TTL, and by none that was removed in time unless it was told of that"
+	extends        = "the latest lifetime keeps whatever was added to the key that it found"
 	decides        = "the later of two lifetimes decides when the key goes"
 	expires        = "a write is shown only while some lifetime for it runs"
 	truthful       = "nothing goes sooner than TTL said, unless an earlier deadline, a SET or a deletion arrives"
@@ -60,6 +61,8 @@ type promise struct {
 	// replaces means that it took the place of the lifetimes that it saw: a choice does, a DEL, and a
 	// write that fills a key which was emptied before its deadline.
 	replaces bool
+	// endsLifetime means that it did so with no choice of its own, and found the key or knew of a lifetime that was running.
+	endsLifetime bool
 	// told has the choices whose deadlines an addition may have found on the key, and lasts is the latest of those ends.
 	told  deeds
 	lasts moment
@@ -132,6 +135,7 @@ func (j *judge) notePromise(d *deed) {
 		return c.chooses && c.until > d.at && !j.replaced(c, d) && !cutShort
 	}
 	d.replaces = d.chooses || d.verb == del || (d.makes && j.knowsAny(d, running))
+	d.endsLifetime = d.replaces && !d.chooses && (exists || j.knowsAny(d, running))
 	d.lasts = never
 	if exists && !d.unleased && !d.sets {
 		j.noteFound(d)
@@ -175,6 +179,7 @@ func (j *judge) judgeRequest(r *deed) {
 		}
 		j.met["a write was found expired"]++
 		j.expectOf(w, noLoss, w.item&j.takenBeforeLeases != 0 || j.mayHide(w, r))
+		j.expectOf(w, extends, !j.extended(w, r))
 	}
 	j.expect(staysRemoved, r.before.shown&^unremoved == 0)
 	j.judgeLatestChoice(r)
@@ -215,6 +220,20 @@ func (j *judge) mayHide(w, r *deed) bool {
 		raced := !w.knows(c) && !remade && !j.moved(c, r)
 		return c == w || w.told.has(c) || raced || j.upgrading
 	})
+}
+
+// extended reports whether the latest choice is running, and is of a key that an unseen write was added to.
+func (j *judge) extended(w, r *deed) bool {
+	choices := j.known(r, isChoice)
+	if len(choices) == 0 {
+		return false
+	}
+	last := choices[len(choices)-1]
+	if last.until <= r.at || j.replaced(last, r) || last.sets || last.knows(w) {
+		return false
+	}
+	endedSince := j.knowsAny(last, func(c *deed) bool { return c.chooses && w.at < c.until && c.until <= last.at })
+	return !endedSince && j.knowsAny(last, func(k *deed) bool { return k.adds && last.after.has(k) && k.at < w.at && k.verb != add })
 }
 
 // judgeLatestChoice is for a key that has had nothing but choices since its writes, all of them while it ran.
@@ -348,6 +367,6 @@ func (j *judge) judgePair(a, b *deed, unremoved uint64) {
 		return
 	}
 	j.expect(truthful, lost == 0 || anyNews(func(d *deed) bool {
-		return d.sets || (d.chooses && d.until <= b.at) || (d.replaces && !d.chooses)
+		return d.sets || (d.chooses && d.until <= b.at) || d.endsLifetime
 	}))
 }

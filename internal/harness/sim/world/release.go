@@ -1,6 +1,8 @@
 package world
 
 import (
+	"time"
+
 	"cmp"
 	"errors"
 
@@ -62,6 +64,9 @@ func (b *boot) noteGate(taken *topology.Map) {
 			}
 		}
 	}
+	for number := w.gate.Active + 1; number <= taken.Gate.Active; number++ {
+		w.activatedAt[number] = w.now
+	}
 	w.gate = topology.Gate{Floor: max(w.gate.Floor, taken.Gate.Floor), Active: max(w.gate.Active, taken.Gate.Active)}
 }
 
@@ -94,6 +99,11 @@ func (b *boot) runs() version.Range {
 // GateEver returns the highest floor and active version that any node has taken, even in a map that has since been
 // lost.
 func (w *World) GateEver() topology.Gate { return w.gate }
+
+// ActiveSince returns when the first node took a version for active, if any has.
+func (w *World) ActiveSince(number version.Number) (since time.Duration, active bool) {
+	return w.activatedAt[number], w.gate.Active >= number
+}
 
 // ForgetMaps takes a disk that is switched off back to the founding map, and to no floor. It leaves the logs as they
 // are.

@@ -64,17 +64,19 @@ type World struct {
 	// there. Of the machine it may use only TryRead.
 	OnChange func(machine *Machine, key string)
 
-	founded   *topology.Map
-	gate      topology.Gate // as in GateEver
-	digestKey keyed.Key
-	now       time.Duration
-	agenda    agenda
-	halted    bool
-	twins     twins
-	copies    copies
-	recorders map[logName]*replay.Recorder
-	processes []*process
-	running   *process
+	founded *topology.Map
+	gate    topology.Gate // as in GateEver
+
+	activatedAt [version.Newest + 2]time.Duration // by version, as in ActiveSince
+	digestKey   keyed.Key
+	now         time.Duration
+	agenda      agenda
+	halted      bool
+	twins       twins
+	copies      copies
+	recorders   map[logName]*replay.Recorder
+	processes   []*process
+	running     *process
 
 	skews []SkewRange
 }

@@ -106,7 +106,7 @@ func (j *judgement) checkStaysGone(shown *write) {
 		}
 		revives := func(w *write) bool {
 			mayRevive := !j.record.Leases || w.effect == schedule
-			possible := w.possibleBy(read.Return) || j.mayHavePersistedUnawares(w, shown)
+			possible := w.possibleBy(read.Return) || j.mayHavePersistedUnawares(w, gone)
 			return mayRevive && possible && !gone.sent().holds(w) && !w.sentAfter(gone)
 		}
 		if !slices.ContainsFunc(read.key.writes, revives) {
@@ -118,13 +118,21 @@ func (j *judgement) checkStaysGone(shown *write) {
 }
 
 // mayHavePersistedUnawares reports whether a write is a PERSIST that answered 0, and may have outranked a deadline that it had
-// not heard of. One that follows every deadline answered so because the key was gone, or had been given no TTL since.
-func (j *judgement) mayHavePersistedUnawares(w, shown *write) bool {
-	unheard := func(e *write) bool {
-		return e.dooms() && e.possibleBy(j.read.Return) && !e.precedes(w) && e.Call <= w.answer.Return
+// not heard of, after a read had found the key gone. One that follows every deadline answered so because the key was gone,
+// or had been given no TTL since. One that found no key wrote nothing, and nor did any before version 6.
+func (j *judgement) mayHavePersistedUnawares(w *write, gone *attempt) bool {
+	if w.Words[0] != "PERSIST" || !w.conditionFailed() || w.Call > j.read.Return {
+		return false
 	}
-	return j.record.Rulings && w.Words[0] == "PERSIST" && w.conditionFailed() && w.Call <= j.read.Return &&
-		slices.ContainsFunc(shown.key.writes, unheard)
+	answered := w.answer.Return
+	unheard := func(e *write) bool { return e.dooms() && e.possibleBy(answered) && !e.precedes(w) }
+	mayHaveFound := func(held *write) bool {
+		stillGone := func(read *attempt) bool { return w.sentAfter(read) && !j.record.LostBetween(read.Call, answered) }
+		return held.effect == assign && held.possibleBy(answered) && !slices.ContainsFunc(held.foundGone, stillGone)
+	}
+	readerHadIt := w.answer.carried && w.answer.token != nil && gone.sent().has(w.answer) && !j.record.LostBetween(w.Call, j.read.Return)
+	return j.record.Rulings && answered >= j.record.RulingsFrom && !readerHadIt &&
+		slices.ContainsFunc(w.key.writes, unheard) && slices.ContainsFunc(w.key.writes, mayHaveFound)
 }
 
 // writesBy returns the attempts to write the key that were sent before a read ended.

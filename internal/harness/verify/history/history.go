@@ -27,7 +27,9 @@ type History struct {
 	// Leases means that expiry went by leases throughout, so that no write destroyed a key or waited for another region.
 	Leases bool `json:"leases,omitempty"`
 	// Rulings means that version 6 was active at some time, under which a PERSIST of a key that exists is a write whatever it answers.
-	Rulings bool `json:"rulings,omitempty"`
+	// No node had it before RulingsFrom.
+	Rulings     bool          `json:"rulings,omitempty"`
+	RulingsFrom time.Duration `json:"rulings_from,omitempty"`
 	// Quiet is when the last fault and the last write had both ended.
 	Quiet time.Duration `json:"quiet"`
 	// Losses are the times at which a region's disks were destroyed or struck. The store's own writes, by which keys
