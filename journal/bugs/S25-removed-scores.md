@@ -9,9 +9,10 @@ A script of 990 `ZCOUNT`s then stopped all three regions for over 15 s. Version 
 
 A second test found that a transaction of reads still stalled its node, since each step is priced by counting its range. A set that is mostly tombstones is now priced by its size.
 
-**What stays.** That leaves a set of 60,000 that has lost 29,900: a transaction of 900 `ZCOUNT`s stalled its node for over 11 s. The pricing should count what it skips, and stop.
-The price by size may also be too high for a narrow range of a busy queue, which was not measured.
+That left a set of 60,000 that had lost 29,900: a transaction of 900 `ZCOUNT`s stalled its node for 11.5 s. Pricing now first finds, by two searches, how many cached rows it would pass.
+If those are over 1,024 it prices by size, and otherwise it charges for the removed ones too. The same transaction then held up writes for 0.1 s. Neither shortcut applies [within a log's entry](D60-pricing-changed-an-entrys-effort.md).
+The price by size may be too high for a narrow range of a busy queue, which was not measured.
 
 **Cost.** Two searches for each stretch of a large set that a transaction scans. Deleted rows that the store itself passes are still not counted.
 
-**Tests.** `TestATransactionSkipsRemovedScoresOnlyAFewTimes` and `TestScoresStayInOrderWithinATransactionThatSkipsManyRemovedOnes`.
+**Tests.** `TestATransactionSkipsRemovedScoresOnlyAFewTimes`, `TestARangeWithManyRemovedScoresIsPricedWithoutPassingThem` and `TestScoresStayInOrderWithinATransactionThatSkipsManyRemovedOnes`.

@@ -35,6 +35,8 @@ var severalKeysMutants = []mutant{
 		"core/replica/several.go", "ours.LeastEffortToMerge(theirs)", "ours.EffortToCompare(theirs)"},
 	{"scores-copied", "TestATransactionSkipsRemovedScoresOnlyAFewTimes", "",
 		"storage/table/scores.go", "scoresIfDue(); scores != nil", "scoresIfDue(); scores != nil && false"},
+	{"scores-priced-alike", "TestPricingARangeInATransactionTakesTheEffortOfScanningIt", "",
+		"storage/table/scores.go", "if r.tally() == nil {", "if true {"},
 	{"scores-copy-kept", "TestScoresStayInOrderWithinATransactionThatSkipsManyRemovedOnes", "",
 		"storage/table/scores.go", "t.tally.scores[string(r.key)].put(from, nil, false)", ""},
 	{"merge-rewritten", "TestATransactionMergesRewrittenKeysAhead", "",

@@ -94,22 +94,57 @@ func (r *Record) scanOccupied(start, end string, order disk.Order, visit func(ce
 }
 
 // MostScores returns a bound on how many members ScanScores would visit. It is exact if they are few, unless the
-// record is from Known, or is mostly tombstones.
+// record is from Known, or has many removed scores.
 func (r *Record) MostScores(least, most command.Ordinal) int {
 	all := r.Live(keytype.SortedSet)
-	// To count them could pass every removed score, for each step of a transaction that is only being priced.
-	if r.sizeOnly || all == 0 || r.elementCount-all > max(all, mostWholeElements) {
+	if r.sizeOnly || all == 0 {
 		return all
+	}
+	// Each step of a transaction is priced beforehand, so a price must cover the removed scores that finding it passes.
+	// A running transaction bounds those itself. It must always count, since that is part of its entry's Effort.
+	cached := 0
+	if r.tally() == nil {
+		cached = r.cachedScores(scoreName(least, ""), scoreName(most+1, ""))
+		if cached > mostWholeElements || r.elementCount-all > max(all, mostWholeElements) {
+			return all
+		}
 	}
 	count := 0
 	r.ScanScores(least, most, disk.Ascending, func(string, float64) bool {
 		count++
 		return count <= mostWholeElements
 	})
-	if count > mostWholeElements || r.missed {
+	switch {
+	case count > mostWholeElements || r.missed:
 		return all
+	case cached-count > fewRemovedScores:
+		return min(cached, all)
 	}
 	return count
+}
+
+// fewRemovedScores take less to pass than a step of a transaction does.
+const fewRemovedScores = 64
+
+// cachedScores returns how many cached rows scanOccupied would pass in a large key, removed ones included. It passes none itself.
+func (r *Record) cachedScores(start, end string) (rows int) {
+	if r.small() {
+		return 0
+	}
+	stretches := [][2]string{{start, end}}
+	if r.table != nil {
+		start, end = r.table.vacancies.narrow(r.key, start, end)
+		stretches = r.table.vacancies.of(r.key).between.appendAround(nil, start, end)
+	}
+	for _, stretch := range stretches {
+		rows += r.countCached(stretch[0], stretch[1])
+	}
+	return rows
+}
+
+func (r *Record) countCached(start, end string) int {
+	cached := r.cachedBetween(start, end, disk.Ascending)
+	return len(cached.rest) + len(cached.others)
 }
 
 // rescore must be called whenever a member's cell changes.

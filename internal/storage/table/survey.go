@@ -95,8 +95,7 @@ func (r *Record) noteRemovedScores(start, end string, visited int) {
 	if tally == nil {
 		return
 	}
-	passed := r.cachedBetween(start, end, disk.Ascending)
-	if removed := len(passed.rest) + len(passed.others) - visited; removed > 0 {
+	if removed := r.countCached(start, end) - visited; removed > 0 {
 		if tally.removedScores == nil {
 			tally.removedScores = map[string]int{}
 		}
