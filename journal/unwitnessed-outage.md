@@ -1,4 +1,4 @@
-# On local disks, the slowest clock counts an outage of up to an hour
+# On local disks, an outage lies between the slowest clock and the fastest
 
 ## The problem
 
@@ -26,7 +26,7 @@ None but the last was built.
 | Refuse new TTLs when the clocks are surely wrong | It is never early, but it stops every login and lock until the heal. |
 | **The slowest clock, up to an hour (built)** | See below. |
 
-## The rule
+## The first form
 
 It is in `peers/unwitnessed.go`, and changes no message, so it also holds at version 5.
 
@@ -41,11 +41,32 @@ From version 6, a write to a key whose deadline is in doubt waits as a read does
 **A wrong guess.** That wait first went by the raw wall clocks, which the logs already had. It then refused writes to live keys whenever the clocks stepped while the nodes were unsure.
 Each entry now also has what the clocks are known to have gained, so writes and reads wait for the same keys.
 
+## The second form
+
+The first form went by the slowest clock for deadlines and for timestamps alike. But they err in opposite directions: a deadline is safe by the slowest clock, and a timestamp only by the fastest.
+So one slow clock lost writes ([D3a](bugs/D3a-one-slow-clock.md)), and so did an outage that was too long to believe. The rule now needs only that one clock in reach is right.
+
+- No lifetime ends before the slowest clock says so.
+- No write is stamped over 2 s before the fastest. It is refused instead.
+- That refusal is needless if the frontier shows that both other regions go by the same time, and that all their writes have come. Every deadline is then known, and `evaluate.Doubtful` holds up just those keys.
+  So a whole cluster that was off for hours, and lacks one machine, still takes writes.
+- One region's clocks often have one source. Alone they are believed only if they agree, and only for ten minutes. That has become safe, since an outage that is not believed no longer loses writes.
+
+| also weighed, on paper | verdict |
+| --- | --- |
+| Leave out a third of the clocks, so that one bad clock in a large region stops no write | Five fast clocks of six would end locks that one right clock now keeps. `trust-disks` ends the refusal, and nothing undoes an early expiry. |
+| Go by the majority if it is the slow side | One fast clock would then stop no write, but two slow ones would lose some. Clocks that stand still while the power is off are slow by just the outage. |
+| Stamp by the fastest clock, and expire by the slowest | Deadlines are compared with timestamps, and the cluster's time follows those. One fast clock would end lifetimes everywhere. |
+| Stamp the writes again at the heal, once the outage is known | Every cell, lease, token and receipt that was made meanwhile bears the first stamp. |
+| Refuse writes too if every clock reads earlier than the disks | It is right, and is one line. But a region that boots without hardware clocks, and whose time servers are across the cut, would never take a write in one, which is what local disks are for. This is what stays of D3a. |
+
 ## What it cost
 
-- **A new way to expire early.** If every clock in reach jumps ahead by under an hour in the outage, every lifetime in the cluster loses that much. Version 5 refused those keys, and lost nothing.
-- Clocks that miss a part of the outage, and still read later than the disks, shorten the lifetimes that begin before a witness is heard. That was so before.
-- After an outage of over an hour with right clocks, stamps stay behind until a witness or `trust-disks`, so run A can still lose its write.
+- **A new way to expire early.** If every clock of a region that is cut off jumps ahead alike, by under ten minutes, every lifetime in the cluster loses that much. With clocks of several regions the bound is an hour.
+  Version 5 refused those keys, and lost nothing. But it lost writes with every clock right, and the region cannot tell the two runs apart.
+- A region that is cut off takes no write after an outage of over ten minutes, or with one clock that is 2 s off, until the heal or `trust-disks`. At version 5 that needs no cut, but only an absent machine, and the bound is then an hour.
+- A timestamp can still be 2 s early.
+- Clocks that all miss a part of the outage shorten the lifetimes that begin before a witness is heard, and stamp writes too early. That was so before.
 - With clocks that read earlier than the disks, a lock that its holder does not release lasts an hour longer.
 
-`TestNoLifetimeEndsEarlyThoughAllClocksOfARegionOnLocalDisksAreWrong` shows the first two, as part of limit [F4r](bugs/F4r-restart-on-fast-clocks.md).
+`TestNoLifetimeEndsEarlyThoughAllClocksOfARegionOnLocalDisksAreWrong` shows clocks that are all fast and all slow, as part of limit [F4r](bugs/F4r-restart-on-fast-clocks.md).

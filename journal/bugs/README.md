@@ -272,6 +272,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [D4: Files that were put back into a local disk's folder were believed](D4-files-put-back.md)
 - [D5: An absent region filled the others' small disks](D5-backlogs-filled-small-disks.md)
 - [D6: Small disks that plain writes had filled refused deletions](D6-small-disks-refused-deletions.md)
+- [D60: Pricing a range changed how much an entry does](D60-pricing-changed-an-entrys-effort.md)
 - [D7: A shard on local disks waited for a machine that had never held it](D7-waited-for-a-stranger.md)
 - [C15e: a sector that always failed restarted its node for ever](C15e-bad-sector.md)
 - [C16: encodings had changed under the same format numbers](C16-formats-not-raised.md)

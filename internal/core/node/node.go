@@ -187,6 +187,7 @@ type Node struct {
 	loads        loads
 	lulls        [hlc.Regions]lull
 	catchUp      catchUp
+	behindSince  hlc.Timestamp // as in tickOutage
 	absences     absences
 
 	running     bool          // it has been told the time since New, which may itself take long

@@ -3,16 +3,18 @@ package peers
 import (
 	"math"
 	"time"
+
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // A shard on local disks serves after a power cut with no witness of the outage (witness.go). If its time stayed behind,
 // a deadline that passed during the outage would take the writes made since, with every clock right. So such a node counts
-// the outage by the wall clocks after all, as warily as it can:
+// the outage by the wall clocks after all. It needs only one of those that it hears to be right, since it takes the time to lie
+// between the slowest and the fastest. It leaves out those that read earlier than the disks, and so are surely wrong.
 //
-//   - It does so only once it serves, and has had time to hear whoever is in reach.
-//   - It goes by the slowest clock that it hears, so one right clock is enough to hold back all the fast ones.
-//     It leaves out only those that read earlier than the disks, and so are surely wrong.
-//   - It believes no more than longestUnwitnessed, which bounds what fast clocks can take from a lifetime.
+//   - No lifetime ends before the slowest clock says so, and only if the clocks are believed (testimony.believed).
+//   - No write gets a timestamp that is over clocksAgreeWithin before the fastest clock. It waits instead (node/outage.go).
+//   - The node counts only once it serves, and has had time to hear whoever is in reach.
 //   - It stays unsure, so it gives the time to nobody, and takes it from the first witness.
 //
 // See journal/unwitnessed-outage.md.
@@ -20,6 +22,10 @@ import (
 const (
 	// longestUnwitnessed is no more than a clock gains by being read in the wrong time zone.
 	longestUnwitnessed = time.Hour
+	// longestByOneRegion is enough for a reboot. One region's clocks often have one source, and so can all be wrong alike.
+	longestByOneRegion = 10 * time.Minute
+	// clocksAgreeWithin allows for hardware clocks, which count whole seconds.
+	clocksAgreeWithin = 2 * time.Second
 	// listenFirst lets a node connect to the other regions, and make a round trip.
 	listenFirst = 2 * time.Second
 	// clockSlack is how far a right clock may read from the time that a node has.
@@ -42,42 +48,64 @@ func (p *Peers) ServeUnwitnessed() {
 	node.time.unwitnessed.serves = true
 }
 
-// countOutage returns the time of a node that has no witness. Pending means that it would be later, if it could be believed yet.
-func (p *knowledge) countOutage(kept offset) (counted offset, pending bool) {
+// countOutage returns the time of a node that has no witness. Behind means that some clock makes it later.
+func (p *knowledge) countOutage(kept offset) (counted offset, behind bool) {
 	u := &p.time.unwitnessed
-	slowest, enough := p.slowestRecalled(kept - micros(clockSlack))
-	betterKnown := len(p.pollUptimes()) > 0 || p.time.operator.known
-	if !enough || betterKnown || slowest <= kept || slowest-kept > micros(longestUnwitnessed) {
+	clocks := p.hearTestimony(kept - micros(clockSlack))
+	if clocks.credible == 0 || len(p.pollUptimes()) > 0 || p.time.operator.known {
 		return kept, false
 	}
-	if u.shownAt == 0 {
-		u.shownAt = p.clock.Elapsed()
+	if clocks.slowest > kept && clocks.believed(kept) {
+		if u.shownAt == 0 {
+			u.shownAt = p.clock.Elapsed()
+		}
+		if u.serves && p.clock.Since(u.shownAt) >= listenFirst {
+			kept = clocks.slowest
+		} else if clocks.slowest-kept > micros(clockSlack) {
+			return kept, true
+		}
 	}
-	if !u.serves || p.clock.Since(u.shownAt) < listenFirst {
-		return kept, slowest-kept > micros(clockSlack)
-	}
-	return slowest, false
+	return kept, clocks.fastest-kept > micros(clocksAgreeWithin)
 }
 
-// slowestRecalled returns the earliest time that any machine recalls, of those that are not before floor.
-// There are enough of them if they are several, and most of those that have been heard.
-func (p *knowledge) slowestRecalled(floor offset) (slowest offset, enough bool) {
-	slowest = math.MaxInt64
-	var heard, credible int
-	consider := func(recalled offset) {
-		if heard++; recalled >= floor {
-			slowest, credible = min(slowest, recalled), credible+1
+// testimony is what the machines that have been heard recall of the time. Only the credible ones count towards the rest.
+type testimony struct {
+	heard, credible  int
+	slowest, fastest offset
+	abroad           bool // some are in another region
+}
+
+// hearTestimony takes a machine for credible if the time that it recalls is not before floor.
+func (p *knowledge) hearTestimony(floor offset) testimony {
+	t := testimony{slowest: math.MaxInt64, fastest: math.MinInt64}
+	consider := func(id topology.NodeID, recalled offset) {
+		if t.heard++; recalled >= floor {
+			t.credible++
+			t.slowest, t.fastest = min(t.slowest, recalled), max(t.fastest, recalled)
+			t.abroad = t.abroad || p.cluster.Nodes[id].Region != p.cluster.Nodes[p.self].Region
 		}
 	}
 	if p.time.recalled.saved {
-		consider(p.time.recalled.timeBy(p.vitals.wall.low))
+		consider(p.self, p.time.recalled.timeBy(p.vitals.wall.low))
 	}
-	for id := range p.all {
+	for id := range topology.NodeID(len(p.cluster.Nodes)) {
 		if theirs := p.all[id].time; theirs.known {
-			consider(theirs.low)
+			consider(id, theirs.low)
 		}
 	}
-	return slowest, credible > max(1, heard/2)
+	return t
+}
+
+// believed reports whether lifetimes may end by the slowest clock. It bounds the harm if every clock is fast.
+func (t testimony) believed(kept offset) bool {
+	switch outage := t.slowest - kept; {
+	case t.credible <= max(1, t.heard/2):
+		return false
+	case t.abroad:
+		return outage <= micros(longestUnwitnessed)
+	default:
+		return outage <= micros(longestByOneRegion) && t.fastest-t.slowest <= micros(clocksAgreeWithin)
+	}
 }
 
 // allowForOutage returns the latest that the time may be, given the latest that the wall clocks make it. If they read earlier

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -107,13 +108,18 @@ func TestALifetimeLastsThoughTheClocksComeBackBehindTheDisks(t *testing.T) {
 }
 
 // Clocks that are two hours fast look like an outage of two hours, which is too long to believe.
-func TestOnlyKeysWithADeadlineWaitAfterAnOutageTooLongToBelieve(t *testing.T) {
+func TestKeysThatMayHaveADeadlineWaitAfterAnOutageTooLongToBelieve(t *testing.T) {
 	inEachBlackout(t, func(s scene, b blackout) {
 		shopper := s.visit(ap)
 		shopper.gets(b.level, "SET count 100 EX 3600", "OK")
 		end := b.play(s, time.Second, 2*time.Hour)
 		s.Sleep(3 * time.Second)
-		shopper.gets(b.level, "INCR lasting", "1")
+		shopper.gets(b.level, "GET lasting", "nil")
+		if b.level == strong {
+			shopper.gets(b.level, "INCR lasting", "1")
+		} else { // it may have a deadline from across the cut
+			shopper.gets(b.level, "INCR lasting", "NOQUORUM")
+		}
 		shopper.gets(b.level, "INCR count", "NOQUORUM")
 		end()
 		s.settlesOn("GET count", "100")
@@ -122,7 +128,7 @@ func TestOnlyKeysWithADeadlineWaitAfterAnOutageTooLongToBelieve(t *testing.T) {
 
 func TestOneRightClockHoldsBackFastOnesAfterAnUnwitnessedOutage(t *testing.T) {
 	t.Parallel()
-	const fast = 30 * time.Minute
+	const fast = 5 * time.Minute
 	for name, test := range map[string]struct {
 		skews []time.Duration
 		cut   bool
@@ -136,9 +142,40 @@ func TestOneRightClockHoldsBackFastOnesAfterAnUnwitnessedOutage(t *testing.T) {
 	}
 }
 
-// lockOutlastsReboot takes a lock for ten minutes, and gives the machines of ap these clocks in a short power cut.
+func TestFastClocksOfOneRegionEndNoLockIfTheyDifferOrClaimALongOutage(t *testing.T) {
+	t.Parallel()
+	for name, skews := range map[string][]time.Duration{
+		"they differ":   {2 * time.Minute, 3 * time.Minute, 2 * time.Minute},
+		"a long outage": slices.Repeat([]time.Duration{30 * time.Minute}, 3),
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, onLocalDisks, func(s scene) { s.lockOutlastsReboot(true, skews...) })
+		})
+	}
+}
+
+// One wrong clock among those of several regions stops no write, since no deadline is out of reach.
+func TestWritesGoOnBesideOneWrongClockIfNoRegionIsCutOff(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{-15 * time.Second, 30 * time.Minute} {
+		t.Run(skew.String(), func(t *testing.T) {
+			stageWith(t, 1, onLocalDisks, func(s scene) {
+				s.Sleep(2 * time.Second)
+				s.cutPower(s.Machines...)
+				s.restartAfter(20*time.Second, s.except(s.in(us)[:1]), skew)
+				s.Sleep(8 * time.Second)
+				for _, machine := range s.except(s.in(us)[:1]) {
+					s.visitAt(machine).gets(causal, fmt.Sprint("SADD carts ", machine.ID), "1")
+				}
+				s.in(us)[0].Start()
+			})
+		})
+	}
+}
+
+// lockOutlastsReboot takes a lock for a minute, and gives the machines of ap these clocks in a short power cut.
 func (s scene) lockOutlastsReboot(cut bool, skews ...time.Duration) {
-	s.visit(us).gets(strong, "SET lock ann NX EX 600", "OK")
+	s.visit(us).gets(strong, "SET lock ann NX EX 60", "OK")
 	s.Sleep(2 * time.Second)
 	heal := func() {}
 	if cut {
@@ -156,7 +193,7 @@ func (s scene) lockOutlastsReboot(cut bool, skews ...time.Duration) {
 func TestNoLifetimeEndsEarlyThoughAllClocksOfARegionOnLocalDisksAreWrong(t *testing.T) {
 	t.Parallel()
 	for name, play := range map[string]func(s scene){
-		"ahead": func(s scene) { s.lockOutlastsReboot(true, slices.Repeat([]time.Duration{30 * time.Minute}, 3)...) },
+		"ahead": func(s scene) { s.lockOutlastsReboot(true, slices.Repeat([]time.Duration{5 * time.Minute}, 3)...) },
 		"behind": func(s scene) {
 			const outage = 30 * time.Second
 			heal, holder := blackouts["in a cut"].play(s, outage, 5*time.Second-outage), s.visit(ap)

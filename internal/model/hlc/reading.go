@@ -9,7 +9,7 @@ type Reading struct {
 	Earliest, Latest Timestamp
 	// Sure means that the node keeps the cluster's time. The two bounds are then the same.
 	Sure bool
-	// Behind means that Earliest leaves out an outage which the node would count if it served. No log has it.
+	// Behind means that some wall clock shows an outage that Earliest leaves out, and nobody has witnessed. No log has it.
 	Behind bool
 	// Lead is how far that time is ahead of the wall clocks.
 	Lead time.Duration

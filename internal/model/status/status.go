@@ -42,6 +42,8 @@ type Node struct {
 	BehindMilliseconds map[string]int64 `json:"behind_ms"`
 	// ClockErrorMilliseconds is how far the wall clock is ahead of the peers' clocks, beyond what the network's delay can explain.
 	ClockErrorMilliseconds int64 `json:"clock_error_ms"`
+	// AwaitsTime means that it refuses writes, since the wall clocks leave it in doubt how long its outage was.
+	AwaitsTime bool `json:"awaits_time,omitempty"`
 	// TimeDoubtMilliseconds is how much later the cluster's time may be than the node is sure of, as after a power cut.
 	TimeDoubtMilliseconds int64     `json:"time_doubt_ms,omitempty"`
 	Replicas              []Replica `json:"replicas"`

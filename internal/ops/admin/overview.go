@@ -416,7 +416,10 @@ func (o *Overview) findNodeProblems() {
 		if offset := report.ClockErrorMilliseconds; max(offset, -offset) > worryingClockMilliseconds {
 			o.addProblem(fmt.Sprintf("%s's clock is off by %+d ms.", answer.Name, offset), "Set it right. Answers stay correct meanwhile.")
 		}
-		if report.servesInDoubt() {
+		if report.AwaitsTime {
+			o.addProblem(answer.Name+" cannot tell how long it was off, and refuses writes.",
+				"Heal the cut, or bring back the absent machines. Or check your own clock, and run `tidemark trust-disks`.")
+		} else if report.servesInDoubt() {
 			o.addProblem(fmt.Sprintf("%s cannot tell how long it was off, so the time is in doubt by %s.", answer.Name, duration(report.TimeDoubtMilliseconds)),
 				"Keys with a TTL may be refused, or expire late. Bring back the absent machines. Or restart this node if its clock was wrong and is now right, and run `tidemark trust-disks`.")
 		}
