@@ -56,9 +56,35 @@ These are from the simulator, which charges nothing for work.
 | A listing and price that change about every 10 ms in one region, and two clients of transactions in others | Each client got 9 to 14 answers a second. |
 | The same with sellers, buyers and transactions in all three regions | Each got 2 to 5 a second. |
 
-On real processes, with 8 to 60 clients a region all on one hot key and one busy weak key, the first turns left about 35% of version 5's rate. That was not measured again.
-
 During a turn, other strong requests for those keys wait, for at most 0.6 s. A transaction's entry grows by its keys' names and about 26 bytes for each.
 A replica that coordinates or leads such transactions decodes each record of its streams once more, and keeps at most 16,384 hashes for each.
 
 At version 5 a transaction that writes is not judged, and a read gets no turn, so it may be refused on such keys.
+
+## Coverage that the log keeps
+
+With 8 to 60 clients a region all on one hot key and one busy weaker key, a test on real processes got about 35% of version 5's rate. The simulator showed the same.
+Almost all of those waits were for nothing. The transaction that had raised the past had also merged the busy key up to that past, and the log had forgotten so.
+
+**The rule.** Once a transaction has fallen short on a key, the log keeps for that key the join of the `Through` of every transaction whose offers it merges. A later transaction is judged by its own coverage joined with that.
+
+**Why it is safe.** `Through` says that the offers or the agreed state have each origin's writes to the key up to a time. After the merge the agreed state has them, whoever asks next.
+It speaks of each origin by itself, so a join is true too, which is not so of `Shown`. It could become false only if an origin stamped a new write below it, after losing its history.
+So it is kept only as far as the keys' agreed pasts, which two regions have, and all is forgotten at a fence, an amendment, a write-off or a recovery of the strong log.
+
+| option | outcome |
+| --- | --- |
+| The leader remembers, and raises each coverage | Not built. The transactions that matter are still on their way to a commit, and the leader cannot know that they will be merged. |
+| Keep it in each key's row | Not built. Every key of every transaction would pay, in the format too. |
+| **Keep it in the header, for the last 128 keys that fell short** | Chosen. Carts that are written once never get in, so they push no hot key out. |
+
+These are transactions answered in 10 s in the simulator, which charges nothing for work.
+
+| load | version 5 | before | kept coverage |
+| --- | --- | --- | --- |
+| Nine clients sell on the stock and read the views, which all regions write | 1,166 | 398 | 1,157 |
+| their median, ms | 67 | 275 | 67 |
+| Sellers, buyers and one client of transactions in each region; that client's share, over four runs | | 23 to 54 | 54 to 86 |
+
+**What is left.** The buyers of the last row raise the past by requests on one key, which bring no other. Transactions beside those still fall short, and need their turns.
+A checkpoint's header grows by at most 128 keys, under version 6.

@@ -49,9 +49,9 @@ type CoveredKey struct {
 	Through hlc.Vector
 }
 
-// Covers reports whether the key at an index has every write that some past depends on.
-func (c *Coverage) Covers(index int, past hlc.Vector) bool {
-	return past.Within(c.Shown) || past.Within(c.Keys[index].Through)
+// Covers reports whether one of its keys has every write that some past depends on.
+func (c *Coverage) Covers(covered CoveredKey, past hlc.Vector) bool {
+	return past.Within(c.Shown) || past.Within(covered.Through)
 }
 
 // Before returns the command that runs one from OtherOffers.Before, if its keys are covered.
@@ -150,7 +150,10 @@ func (m *Machine) applyCovered(r *wire.Reader) error {
 	var read hlc.Vector
 	for index, owed := range m.Owed(&c) {
 		read.Raise(&owed)
-		m.outcome.Uncovered = m.outcome.Uncovered || !c.Covers(index, owed)
+		if !c.Covers(m.WithKept(c.Keys[index]), owed) {
+			m.outcome.Uncovered = true
+			m.kept.begin(c.Keys[index].Key, m.clock)
+		}
 	}
 	if m.OnCoverage != nil {
 		operation := *r
@@ -160,5 +163,9 @@ func (m *Machine) applyCovered(r *wire.Reader) error {
 		r.Rest()
 		return nil
 	}
-	return m.applyExecute(r, others, &read)
+	err := m.applyExecute(r, others, &read)
+	if m.outcome.merged() {
+		m.kept.raise(c.Keys, read, m.clock)
+	}
+	return err
 }

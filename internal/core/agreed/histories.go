@@ -61,6 +61,7 @@ func (m *Machine) amend(amendments []Amendment) bool {
 	}
 	for _, a := range amendments {
 		m.histories[a.Origin] = a.EncodedLineage
+		m.kept = nil
 	}
 	return true
 }

@@ -79,7 +79,7 @@ func (m *Machine) applySecondhand(uncleanTerm uint64, numbers regional.WriteOffs
 }
 
 func (m *Machine) noteWriteOffs(numbers regional.WriteOffs) {
-	m.writtenOff = m.writtenOff.Join(numbers)
+	m.writtenOff, m.kept = m.writtenOff.Join(numbers), nil
 	if m.inFirstVersion() {
 		m.doubtList(numbers)
 	}

@@ -12,6 +12,7 @@ import (
 //
 //  1. Usually the keys have had no weaker write meanwhile. The strong leader sees that in its own region's streams,
 //     which are as recent as the pasts that it has admitted, and raises the coverage. A read with no entry does so itself.
+//     Or else earlier transactions have merged those writes, and the log has kept their coverage (agreed/coverage_kept.go).
 //  2. A transaction that still falls short waits until its region has that past, and is offered again.
 //  3. It then has a turn on the keys, in which the leader admits little else that could raise their pasts (turns.go).
 //
@@ -52,6 +53,11 @@ func (r *Replica) quietThrough(covered agreed.CoveredKey) hlc.Vector {
 	return r.regional.QuietThrough(covered.Key, covered.Through, r.closedLocally())
 }
 
+// raisedThrough is what the leader makes of a key's coverage.
+func (r *Replica) raisedThrough(covered agreed.CoveredKey) hlc.Vector {
+	return r.quietThrough(r.agreed.WithKept(covered))
+}
+
 // whenShown runs next once this replica shows every write in a past.
 func (r *Replica) whenShown(c *Call, past hlc.Vector, next func()) {
 	r.enter(c, timeline.OtherRegions)
@@ -84,12 +90,16 @@ func (r *Replica) offerOnceCovered(c *Call, coverage *agreed.Coverage) {
 // The region needs that past before it can answer in any case, so the wait costs nothing.
 func (r *Replica) whenReadCovered(c *Call, coverage *agreed.Coverage, next func()) {
 	owed := r.agreed.Owed(coverage)
+	for index, covered := range coverage.Keys { // now, since the reply has nothing that is merged later
+		coverage.Keys[index] = r.agreed.WithKept(covered)
+	}
 	shortOf := func() (past hlc.Vector) {
 		for index := range coverage.Keys {
-			if covered := &coverage.Keys[index]; !coverage.Covers(index, owed[index]) {
+			covered := &coverage.Keys[index]
+			if !coverage.Covers(*covered, owed[index]) {
 				covered.Through = r.quietThrough(*covered)
 			}
-			if !coverage.Covers(index, owed[index]) {
+			if !coverage.Covers(*covered, owed[index]) {
 				past.Raise(&owed[index])
 			}
 		}
