@@ -1,12 +1,14 @@
-# N18: A leader that is short of processor time passes for healthy
+# N18: A leader that was short of processor time passed for healthy
 
-**Open. Found** on [a fleet](../where-the-time-goes.md), and shown on nine processes by an independent test of the system's limits.
+**Found** on [a fleet](../where-the-time-goes.md), and shown on nine processes by an independent test of the system's limits.
 
-**How it shows.** The leader of all six shards was stopped for a growing share of every 50 ms. In two runs of four, its neighbours' clients got `OVERLOADED` for a third of their requests, while `status` said `Healthy`.
-Killing it brought them all back.
+**How it showed.** The leader of all six shards was stopped for a growing share of every 50 ms. In two runs of four, its neighbours' clients got `OVERLOADED` for a third of their requests, while `status` said `Healthy`.
+It shows every time if the period is 20 ms, since no ping is then late.
 
-**Cause.** A node is well if one round trip in 400 ms takes under 60 ms. Probably the throttles keep that so, since they refuse writes until the queue is short.
+**Cause.** A node was well if one round trip in 400 ms took under 60 ms. Nor did anything take a slow node out of the routes for clients.
 
-**Why it is open.** No fix was tried. It could count as a complaint that a leader's shards are throttled while its lane is full and its followers' are not.
+**Fix.** Each frame says how much processor time its sender gets for its lanes' work. A node that is busy, and gets under half of what most neighbours get, is slow.
+It hands over, `status` names it, and routes leave it out. That needs version 6. [The design](../slow-machines.md) has the options, and the cost.
 
-**Test.** None.
+**Tests.** `TestAStarvedLeaderHurtsNobodyElse`. `TestACrowdedHostDoesNotPassTheLeadsRound`, `TestAnOverloadedRegionDoesNotPassTheLeadsRound` and `TestAPauseOfASecondSendsNoClientElsewhere` guard against the opposite faults.
+The simulator has no processors, so those scripts stop the machines and tell them what their hosts would measure.

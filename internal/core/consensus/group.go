@@ -479,6 +479,7 @@ func (g *Group) Tick() {
 		e.heardAt = g.Clock.Elapsed()
 	}
 
+	g.tickTrailing()
 	switch m := g.member; {
 	case m.raft == nil:
 	case m.leader == g.self:

@@ -20,6 +20,11 @@ type election struct {
 	campaigns    int    // since a leader was last heard
 	vote         uint64 // in the current term
 	deferred     bool   // it has left its latest campaign to a member with a better claim
+
+	// These are for a leader that trails (trailing.go).
+	trailedAt, challengeAt time.Duration
+	former                 topology.NodeID // the latest leader but for the present one
+	formerUntil            time.Duration   // zero if there has been none
 }
 
 func (e *election) hear(now time.Duration) { e.spokeAt, e.heardAt, e.campaigns = now, now, 0 }
@@ -66,6 +71,9 @@ func (g *Group) noteLeader() {
 	if m.leaderID = current.Lead; leader == m.leader && current.GetTerm() == m.term {
 		return
 	}
+	if m.leader != topology.Nobody && m.leader != leader {
+		m.election.former, m.election.formerUntil = m.leader, g.Clock.Elapsed()
+	}
 	if m.leader == g.self {
 		m.election.hear(g.Clock.Elapsed())
 		g.logger.Info("no longer leading", "term", m.term)
@@ -87,6 +95,7 @@ func (g *Group) tickFollower() {
 	if m.leader != topology.Nobody && g.Peers.Disconnected(m.leader) {
 		m.election.heardAt = min(m.election.heardAt, g.Clock.Elapsed()-3*beat-beat/2)
 	}
+	g.challengeLeader()
 	silence := g.Clock.Since(m.election.heardAt)
 	// Members refuse to vote while they remember a leader, so all must forget
 	// it a little before the first of them campaigns.
@@ -128,9 +137,15 @@ func (g *Group) turn() time.Duration {
 	if g.Peers.Health(g.self) == peers.Unwell {
 		return time.Duration(len(g.config.Roster))
 	}
-	ahead := time.Duration(0)
-	for _, other := range g.config.Roster[:slices.Index(g.config.Roster, g.self)] {
-		if g.voterOn(other) != 0 && g.Peers.Health(other) != peers.Unwell && g.Peers.Silence(other) < 2*g.config.Heartbeat {
+	// A strong leader that is catching up would slow the regions that are not.
+	behind := func(member topology.NodeID) bool { return !g.regional() && g.Peers.CatchingUp(member) }
+	ahead, own := time.Duration(0), slices.Index(g.config.Roster, g.self)
+	for seat, other := range g.config.Roster {
+		better := seat < own
+		if behind(other) != behind(g.self) {
+			better = behind(g.self)
+		}
+		if better && g.voterOn(other) != 0 && g.Peers.Health(other) != peers.Unwell && g.Peers.Silence(other) < 2*g.config.Heartbeat {
 			ahead++
 		}
 	}
@@ -154,6 +169,7 @@ func (g *Group) tickLeader() {
 		g.swapVoters()
 		g.confirmPlacement()
 		g.noteDiskDelays()
+		g.blameTrailers()
 		g.handOver()
 		m.leading.inSync.review(g)
 		g.beat()
@@ -181,6 +197,7 @@ func (g *Group) handOver() {
 		}
 		candidates = slices.DeleteFunc(slices.Clone(candidates[:slices.Index(candidates, g.self)]), g.answersLate)
 		candidates = slices.DeleteFunc(slices.DeleteFunc(candidates, g.busyCatchingUp), g.lastWroteSlowly)
+		candidates = slices.DeleteFunc(candidates, g.Peers.Benched)
 		needed, patience = peers.Well, 3*patience
 	} else if !g.Leaving() && !g.Retiring && g.Clock.Since(m.leading.wellAt) < occupiedPatience && g.occupied() {
 		return
@@ -198,8 +215,12 @@ func (g *Group) handOver() {
 		return
 	}
 	successor := g.successor(candidates, needed)
-	if successor != 0 && g.busyCatchingUp(machineOf(successor)) {
-		successor = cmp.Or(g.successor(slices.DeleteFunc(slices.Clone(candidates), g.busyCatchingUp), needed), successor)
+	// The log takes no proposal until the successor has had its entries, and the word to stand.
+	hindered := func(member topology.NodeID) bool { return g.busyCatchingUp(member) || g.Peers.Clogged(member) }
+	for _, passOver := range [...]func(topology.NodeID) bool{g.busyCatchingUp, hindered} {
+		if successor != 0 && passOver(machineOf(successor)) {
+			successor = cmp.Or(g.successor(slices.DeleteFunc(slices.Clone(candidates), passOver), needed), successor)
+		}
 	}
 	// A leader's vote cannot be moved, and a leaver soon has none in the shard's other log. If it led on for want of
 	// a member that is well, the move would never end, and nobody would be fit to serve strong requests.

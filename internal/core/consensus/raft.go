@@ -134,6 +134,7 @@ func (g *Group) onRaft(from topology.NodeID, e envelope) {
 		m.election.postpone(g.Clock.Elapsed())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.deferTo(from, message)
+		g.hearChallenger()
 	case raftpb.MsgPreVoteResp:
 		// To go on from a pre-vote that was already on its way would split the vote. A refusal may bring a later term.
 		if m.election.deferred && !message.GetReject() {

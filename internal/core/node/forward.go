@@ -94,19 +94,25 @@ func (n *Node) targetFor(c *replica.Call, shard topology.ShardID, declined topol
 func (n *Node) target(shard topology.ShardID, declined topology.NodeID, usable func(topology.NodeID) bool) topology.NodeID {
 	// A leader that is unwell has mostly handed over, which only a member would know. But if another has declined, it may be all that there is.
 	sure := n.member(shard) != nil || declined != topology.Nobody
-	if leader := n.leader(shard); leader != topology.Nobody && usable(leader) && !n.ignores(leader) && (sure || n.Peers.Health(leader) != peers.Unwell) {
+	roster, fallback := n.roster(shard), topology.Nobody
+	if leader := n.leader(shard); leader != topology.Nobody && usable(leader) && !n.ignores(leader) && (sure || n.seemsFit(leader, roster)) {
 		return leader
 	}
-	roster, fallback := n.roster(shard), topology.Nobody
 	first := n.Random.IntN(len(roster))
 	for offset := range roster {
 		if id := roster[(first+offset)%len(roster)]; usable(id) {
-			if fallback = id; n.Peers.Health(id) != peers.Unwell && !n.ignores(id) {
+			if fallback = id; n.seemsFit(id, roster) && !n.ignores(id) {
 				return id
 			}
 		}
 	}
 	return fallback
+}
+
+// seemsFit does not take the word of a holder that trails another, since that word is as late as all its frames.
+func (n *Node) seemsFit(id topology.NodeID, roster []topology.NodeID) bool {
+	trails := func(other topology.NodeID) bool { return other != n.self && n.Peers.Trails(id, other) }
+	return n.Peers.Health(id) != peers.Unwell && !slices.ContainsFunc(roster, trails)
 }
 
 // unanswered returns how long a node has been silent since it was sent a request.

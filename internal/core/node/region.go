@@ -13,7 +13,7 @@ func (n *Node) RegionView() topology.RegionView {
 		view.Leaders[shard] = n.regionalLeader(shard)
 	}
 	for _, id := range n.Cluster.NodesIn(n.region) {
-		if n.Peers.Lost(id) {
+		if n.Peers.Lost(id) || n.Peers.Shunned(id) {
 			view.Lost = append(view.Lost, id)
 		}
 	}

@@ -57,6 +57,8 @@ type header struct {
 	evidence             evidence      // only if unsure, and then just before the time
 	diskDelay            time.Duration // of the sender's log, in whole milliseconds
 	hearsay              hearsay
+	pace                 pace    // from version 6, just after the messages
+	size                 int     // of the whole frame; it is not sent
 	links                nodeSet // those with which the sender is linked
 }
 
@@ -103,6 +105,9 @@ func (h *header) seal(frame []byte) []byte {
 	w.Fixed(uint64(h.hearsay.reads))
 	w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, uint16(h.hearsay.of))
 	w.Bytes = frame
+	if h.version >= version.Sixth {
+		h.pace.encode(&w)
+	}
 	told := uint64(h.time)
 	if h.unsure {
 		h.evidence.encode(&w)
@@ -148,6 +153,10 @@ func (p *Peers) parseFrame(frame []byte) (h header, messages []byte, err error) 
 		end -= evidenceSize
 		r = wire.NewReader(frame[end:])
 		h.evidence = decodeEvidence(r)
+	}
+	if h.size = len(frame); number >= version.Sixth {
+		end -= paceSize
+		h.pace = decodePace(frame[end:])
 	}
 	if r.Err() != nil || h.time > hlc.Max || end < headerSize {
 		return header{}, nil, wire.ErrMalformed

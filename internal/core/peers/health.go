@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ type vitals struct {
 	catchingUp bool
 	room       Room
 	diskDelay  time.Duration
+	slowness   slowness
 	wall       bounds // of this machine's wall clock, as of the latest tick
 }
 
@@ -94,7 +96,8 @@ func (p *knowledge) tick(complaint string) {
 	if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.all[id].pingEvery == regionalPing }) {
 		p.vitals.promptAt = now // there is nobody to be slower than
 	}
-	if now-p.vitals.promptAt > slowAfter && p.neighboursLag() {
+	complaint = cmp.Or(complaint, p.judgeSpeed())
+	if now-p.vitals.promptAt > slowAfter && (p.vitals.slowness.overloaded || p.neighboursLag()) {
 		p.vitals.promptAt = now
 	}
 	if complaint == "" && now-p.vitals.promptAt > slowAfter {

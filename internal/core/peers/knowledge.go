@@ -16,6 +16,8 @@ type knowledge struct {
 	elsewhere atomic.Pointer[[]topology.NodeID] // see Elsewhere
 	rumour    rumour
 
+	processors atomic.Pointer[Processors] // see SetProcessors
+
 	self    topology.NodeID
 	cluster *topology.Map
 	clock   *hlc.Clock
@@ -72,6 +74,9 @@ type peer struct {
 	lead       wallsLead
 	roundTrip  time.Duration
 	diskDelay  time.Duration
+	pace       pace
+	traffic    traffic
+	bench      bench
 
 	// While it dozes, the times above move on without it. These do not.
 	activity                activity
@@ -223,6 +228,7 @@ func (p *knowledge) hear(h *header) {
 	}
 	other.hung, other.disconnected, other.unheard = h.hung, false, false
 	other.abroad, other.catchingUp = h.abroad, h.catchingUp
+	other.pace = h.pace
 	other.activity, other.spokeAt, other.spokeDirectly = h.activity, now, !h.detoured && h.hearsYou
 	other.mapVersion = h.mapVersion
 	p.noteIfAhead(h.from)
@@ -245,6 +251,7 @@ func (p *knowledge) hear(h *header) {
 	if h.toBoot == p.boot {
 		p.noteKnown(h)
 		other.roundTrip = now - h.echo
+		other.traffic.note(other.roundTrip, h.size)
 		other.hearClocks(h, now)
 		// The echo stays right after a peer has stopped hearing this node, so it alone does not show an answer.
 		if other.pingEvery == regionalPing && other.roundTrip < promptRoundTrip && h.hearsYou {

@@ -201,7 +201,7 @@ func (p *Peers) flush(abroadToo bool) {
 
 func (p *Peers) transmit(to topology.NodeID) {
 	other := &p.conversations[to]
-	frame := slices.Grow(other.outbox.Bytes, timeSize+(len(p.all)+7)/8) // for the time and the links
+	frame := slices.Grow(other.outbox.Bytes, paceSize+timeSize+(len(p.all)+7)/8) // for the pace, the time and the links
 	other.outbox.Bytes = nil
 	other.keepStorage(frame, p.clock.Elapsed())
 	if p.clock.Since(other.openedAt) > LongestStep {
@@ -265,6 +265,7 @@ func (p *knowledge) describe(h *header, madeAt time.Duration) {
 	h.rumour = p.rumour.tell(now, h.version)
 	h.diskDelay = p.vitals.diskDelay
 	h.health = p.health
+	h.pace = p.tellPace(other)
 	h.activity = p.rest.activity
 	h.sentAt = now
 	h.wall = p.wall

@@ -4,15 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
 // The lag stands for a slow link on which connections take turns. The log makes the queues to the leader's
 // neighbours grow steadily, and those to other regions stay short.
 func TestALeaderWhoseQueuesToItsNeighboursGrowHandsOver(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A211", "SET k later gave")
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		leader, second, _ := s.cast(us)

@@ -41,6 +41,7 @@ type loop struct {
 	// onLongPause is told why the core may run no more.
 	onLongPause func(reason error)
 	sleep       sleepMeter
+	oversleep   oversleep
 	// originDate is the core's date as of origin, in microseconds.
 	originDate atomic.Int64
 
@@ -108,7 +109,9 @@ func (l *loop) start(core driven) {
 		for events, ok := l.beginTurn(); ok; events, ok = l.beginTurn() {
 			dueAt := l.turn(events)
 			l.endTurn()
-			l.reactor.Wait(dueAt - time.Since(l.origin))
+			restedAt := time.Since(l.origin)
+			l.reactor.Wait(dueAt - restedAt)
+			l.oversleep.note(dueAt-restedAt, time.Since(l.origin)-restedAt)
 		}
 	}()
 }

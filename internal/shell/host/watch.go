@@ -28,7 +28,9 @@ const (
 func (h *host) watchCore(ctx context.Context, stalled func()) {
 	const stuckAfter = 2 * time.Second
 	var stalledFor time.Duration
+	var processors processorMeter
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
+		h.reportProcessors(&processors)
 		anyStalled := false
 		for _, l := range h.lanes {
 			anyStalled = l.loop.watch() || anyStalled

@@ -1,0 +1,66 @@
+# Judging a slow machine
+
+## The problem
+
+On [36 machines](where-the-time-goes.md) the slowest one set the ceiling. A node was well if any one round trip in 400 ms took under 60 ms, which says nothing of its work.
+So a leader [on a thin link](bugs/A211-leader-on-a-thin-link.md), or [short of processor time](bugs/N18-starved-leader.md), kept its leads or took them back every few seconds.
+The same rule had the opposite fault too: a leader whose lane was merely full handed over, to a neighbour whose lane then filled.
+
+## The rule
+
+A machine is slow if its work waits, **and** its neighbours clearly do better with the same work (`peers/slowness.go`). Evidence is weighed ten times a second, and a pause counts as one period however long it is.
+
+| what | its work waits | its neighbours do better | verdict after |
+| --- | --- | --- | --- |
+| processors | A lane has work for 60% of the time. | Most get over twice as much processor time for each second of their lanes' work. | 1 s |
+| disk | A write to the log takes over 25 ms. | Most take under a quarter as long. | 2 s |
+| link | Its frames come 25 ms late on average, and no lane is full. | The log's third member answers in a quarter of that. | 2 s |
+| link | They come 250 ms late. | The same. | 0.5 s |
+
+A slow machine is `Unwell`, so all that was built on that follows: it hands over, `status` names it, and forwarded requests avoid it. After a second it is also left out of the routes for clients.
+
+## Options
+
+**For processors**
+
+1. *How late a lane is, or how busy.* A leader is always busier than its followers, and at the region's limit it alone is late. The leads would go round. Not built.
+2. *Throttles that are closed at the leader only,* as the tester suggested. That is also true of every overloaded region. Not built.
+3. *Commands applied in a second of work.* A busy lane has longer rounds, so a command costs it several times less than it costs an idle one. Not built.
+4. *Processor time got, over the time for which the lanes had work.* Chosen. It hardly moves with the load, and shows a quota, a hypervisor and another process alike.
+   Nine nodes on three cores had 30 to 60% each, leaders about a quarter less than followers. One that was stopped for four fifths of the time had 7 to 20%.
+   It misses a processor that runs slowly all the time, and steal that the guest's kernel books as the process's own time.
+
+**For links**
+
+1. *No excuse for a leader whose neighbours answer each other.* It would then hand over, but that word waits behind its queue. At a fifth of the rate, a second's queue takes four to empty.
+2. *Followers replace it.* Chosen (`consensus/trailing.go`). They need nothing from the slow link, and Raft's pre-vote already asks whether both agree. It needs no new message.
+
+A thin link can carry a follower's traffic and not a leader's, so nothing but another try shows whether it has been mended. A leader that was replaced under load is therefore **benched**: it is not preferred for a minute,
+then for four, then for sixteen. While one member is benched, the next leader is not challenged. So if every link is too thin, the leads move once.
+
+## What failed
+
+- We first benched a leader only if it trailed as its term ended. On processes it had stepped down for want of answers just before the verdict, and had its leads back 3 s after the link was mended. A verdict within 3 s now counts.
+- The slow node handed its strong logs to its neighbour, behind the regional log's queue. Strong writes stopped for 5 s. It now passes over a member to which its way is clogged, so the logs go abroad for two seconds.
+- In a region of twelve, machines that seldom talked to the slow one sent it writes for 4 s, since its leaders' word that it was slow had yet to reach it. It now also blames itself when both other members of a log answer very late.
+- Nodes that do not hold a shard believed a slow leader's word that it was well, which was as late as its other frames.
+
+## Measurements
+
+Nine processes on three crowded cores, with the clients at the two sound machines of `us`. Single runs.
+
+| the leader | before | after |
+| --- | --- | --- |
+| stopped for 88% of every 20 ms, 5,000 requests a second | It kept its leads, and `status` said `Healthy`. | One handover, and `status` named it. |
+| stopped for 90%, 9,500 a second | It took its leads back 7 times in 21 s. | It lost them once. |
+| held to 20 Mbit/s, 2,000 a second | No answers. | No request failed. The slowest took 1.5 s. |
+
+## What it costs
+
+Three bytes in each frame from version 6, a reading of the clock in each turn of a lane, and one `getrusage` four times a second.
+In a large region, a benched machine's neighbours lead its shards for up to sixteen minutes after its link has been mended.
+
+## What is left
+
+- A leader whose way abroad alone is thin keeps its leads.
+- A slow machine still applies every write of its shards.
