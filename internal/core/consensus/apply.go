@@ -99,6 +99,8 @@ func (g *Group) apply(entry *raftpb.Entry) {
 	if g.OnApply != nil {
 		g.OnApply(g.config.Address, g.applied, entry)
 	}
+	g.amidEntry = true
+	defer func() { g.amidEntry = false }()
 	g.moveTo(pointOf(entry))
 	g.checkpoints.unsavedBytes += len(entry.Data)
 	if changesVoters(entry) {

@@ -77,12 +77,27 @@ func (g *Group) expect(entries []*raftpb.Entry) (more bool) {
 		g.expectEntries(entries)
 		return true
 	}
+	return g.withinForesight(func() { g.expectEntries(entries) })
+}
+
+// expectNew is expect for entries that have just come. A leader's loans must reach its followers before the entries do.
+func (g *Group) expectNew(entries []*raftpb.Entry) {
+	expect := func() { g.expect(entries) }
+	if !g.Leads() || !g.lendFor(expect) {
+		expect()
+	}
+	if keys, _ := g.lendable(); keys != nil {
+		keys.ForgetPromises()
+	}
+}
+
+func (g *Group) withinForesight(expect func()) (more bool) {
 	left := &g.foresight
 	if now := g.Clock.Elapsed(); left.at != now {
 		*left = budget{now, g.wholeBudget()}
 	}
 	if left.bytes > 0 {
-		spent := g.config.Machine.Allow(left.bytes*effortInBudget, func() { g.expectEntries(entries) })
+		spent := g.config.Machine.Allow(left.bytes*effortInBudget, expect)
 		left.bytes -= spent / effortInBudget
 	}
 	return left.bytes > 0

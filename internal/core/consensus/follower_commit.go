@@ -75,6 +75,7 @@ func (g *Group) shareAcknowledgement(message *raftpb.Message) {
 	case g.regional():
 		if seen.id == m.id && m.leader == g.self {
 			m.followerCommit.told = seen.index
+			g.sendLoans() // of the keys that have been fetched during the sync
 			g.tell(true, sighting{m.term, []match{seen}})
 		}
 	case m.leader == g.self:

@@ -35,7 +35,14 @@ func (g *Group) forward() {
 		next := forwarded{term: m.term, id: m.id, serial: g.lastTicket, firstAt: g.Clock.Elapsed()}
 		next.tickets, next.size = g.takeChunk(nil)
 		s.forwarded = append(s.forwarded, next)
+		g.lendFor(func() { g.withinForesight(func() { g.expectSent(next.tickets) }) })
 		g.sendForwarded(&s.forwarded[len(s.forwarded)-1])
+	}
+}
+
+func (g *Group) expectSent(tickets []uint64) {
+	for _, ticket := range tickets {
+		g.config.Machine.Expect(g.State, g.submissions.sent[ticket].command)
 	}
 }
 

@@ -31,6 +31,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // Machine is the state that a log builds. It must be a function of the entries alone.
@@ -177,6 +178,8 @@ type Config struct {
 	Outlook func() Outlook
 	// Unsuited, if not nil, reports whether the leader must refuse requests that another member might serve.
 	Unsuited func() bool
+	// Expected, if not nil, returns the table whose keys the machine sends for, and a number that no other table of the log has had.
+	Expected func() (keys *table.Table, number uint64)
 }
 
 // Group is one member of a group.
@@ -186,6 +189,7 @@ type Group struct {
 	log         *raftlog.Log
 	writes      writeQueue
 	applied     raftlog.Point
+	amidEntry   bool              // applied is not yet whole, as in a command's callback
 	version     version.Number    // as of applied
 	committed   raftlog.Point     // where applied stood when an earlier ID, or process, last knew it to be committed
 	pieces      [][]byte          // applied, of a command that is not yet whole
@@ -232,7 +236,8 @@ type Group struct {
 	foresight    budget // likewise for expecting entries before their turn
 	replaying    bool   // it counts among replayingGroups
 
-	entry         []byte // reused from one proposal to the next
+	entry         []byte      // reused from one proposal to the next
+	lent          wire.Writer // likewise, for loans
 	tickedAt      time.Duration
 	appliedAtTick raftlog.Point
 	dirty, closed bool
@@ -424,6 +429,8 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 		return handle(r, from, decodePetition, func(from topology.NodeID, p petition) { g.member.inSync.onPetition(g, from, p) })
 	case rulingMessage:
 		return handle(r, from, decodeRuling, func(from topology.NodeID, given ruling) { g.member.inSync.onRuling(g, from, given) })
+	case loansMessage:
+		return g.onLoans(from, r)
 	case probeMessage:
 		g.send(from, answerMessage, g.answer().Encode)
 		return nil

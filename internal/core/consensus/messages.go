@@ -42,6 +42,8 @@ const (
 	receiptMessage
 	petitionMessage
 	rulingMessage
+	// This is sent only in a log that has version.Sixth.
+	loansMessage
 )
 
 func (h *Host) sendAt(address peers.Address, to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {

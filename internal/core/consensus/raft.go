@@ -229,6 +229,9 @@ func (g *Group) drain(applying bool) {
 		if cast := m.election.vote; cast != vote && cast != raft.None && (cast != m.id || m.election.campaigns == 0) {
 			g.awaitCandidate()
 		}
+		if len(ready.Entries) > 0 {
+			g.expectNew(ready.Entries)
+		}
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
@@ -250,7 +253,6 @@ func (g *Group) persist(message *raftpb.Message) {
 	if len(message.Entries) > 0 {
 		g.appendToLog(message.Entries)
 		g.member.inSync.sendReceipt(g)
-		g.expect(message.Entries)
 	}
 	m, node, last := g.member, g.member.raft, g.log.Last()
 	g.writes.after(func() {

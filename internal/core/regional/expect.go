@@ -28,6 +28,11 @@ func (m *Machine) Touch(encoded []byte) {
 // Touched implements consensus.Machine.
 func (m *Machine) Touched() { m.data.table.Touched() }
 
+// Expected is as in consensus.Config.
+func (m *Machine) Expected() (keys *table.Table, number uint64) {
+	return m.data.table, m.data.tableNumber
+}
+
 // peekWrite reads no more of a write than decodeWrite must to find its id and key.
 func peekWrite(r wire.Reader) (id, key []byte) {
 	r.Fixed()

@@ -54,8 +54,8 @@ func TestColdKeysAreNotReadInTheCore(t *testing.T) {
 				event(s, watched)
 				s.settlesOn(fmt.Sprint("GET k", keys-1), "new")
 				counters := watched.Status().Counters
-				read, fetched := counters["keys read by the core"], counters["keys fetched"]
-				s.expect(fetched > keys/2 && read <= keys/50, "the core read %d keys, and %d were fetched", read, fetched)
+				read, fetched := counters["keys read by the core"], counters["keys fetched"]+counters["keys borrowed"]
+				s.expect(fetched > keys/2 && read <= keys/50, "the core read %d keys, and %d were fetched or borrowed", read, fetched)
 			})
 		})
 	}

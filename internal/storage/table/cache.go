@@ -27,6 +27,8 @@ type Cache struct {
 	OnChange func(key []byte)
 	// OnShown, unless nil, is called at the same moments, but only for a region's tables. It must not use the cache.
 	OnShown func(key []byte)
+	// OnBorrow, unless nil, is told of each key that another member has lent, and whether the disk has the same. It is for the simulator.
+	OnBorrow func(key []byte, same bool)
 
 	secrets Secrets
 	packed  *arena.Arena

@@ -44,7 +44,7 @@ func (t *Table) Foresee(store disk.Store, key []byte) {
 	}
 	lacks, _ := t.lacksForWrite(key)
 	if lacks {
-		t.join(store, turn{foreseen: true}, key, false, nil)
+		t.foreseeOrAwait(store, key)
 	}
 }
 
@@ -74,8 +74,12 @@ func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
 	if comesFromDisk || t.folding.mayLackBlocks(key, record.mark) {
 		return true, nil
 	}
+	if !cached && t.mayStore(key) {
+		return true, nil
+	}
+	t.offerIfSaved(record)
 	if !cached {
-		return t.mayStore(key), nil
+		return false, nil
 	}
 	if mayCome && record.lacksElements() {
 		return true, nil

@@ -38,6 +38,7 @@ type Table struct {
 	folding   folding
 	vacancies vacancies
 	count     keyCount
+	loans     loans
 
 	// Most keys are packed in the cache's arena, and unpacked into working to be used.
 	working *Record

@@ -13,3 +13,10 @@ func (m *Machine) noteChange(key []byte) {
 		m.world.OnChange(m, string(key))
 	}
 }
+
+// checkLoan requires that what a member borrows is just what it would have fetched.
+func (m *Machine) checkLoan(key []byte, same bool) {
+	if !same {
+		m.world.Failf("a loan differs from the stored rows", "%s borrowed %q", m, key)
+	}
+}

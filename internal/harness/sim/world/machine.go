@@ -143,6 +143,7 @@ func (m *Machine) Start() {
 		l.node = b.node.Lanes()[index]
 		l.node.SetTime(b.time())
 		l.node.Cache.OnChange = m.noteChange
+		l.node.Cache.OnBorrow = m.checkLoan
 		l.recordLogs()
 	}
 	if m.misled() {
