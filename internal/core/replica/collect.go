@@ -157,6 +157,8 @@ func (c *collector) dropDeleted(horizon hlc.Timestamp, stillHeld []agreed.Offer)
 // readDeletions looks at a round of the deletions after a place in their queue.
 func (c *collector) readDeletions(reader *deletionReader, after, horizon hlc.Timestamp) (round deletionRound) {
 	floor := min(horizon, c.agreed.Floor())
+	// Both copies of these keys must still be cached when the last has come.
+	mostAhead := min(roundKeys, max(gentleRoundKeys, min(c.agreed.Table().RoomAhead(), c.regional.Table().RoomAhead())/2))
 	fetching, size := false, 0
 	c.regional.DeletionsAfter(after, func(deletion regional.Deletion) bool {
 		if deletion.QueuedAt > floor {
@@ -172,7 +174,7 @@ func (c *collector) readDeletions(reader *deletionReader, after, horizon hlc.Tim
 		awaited = awaited || held && reader.regional.awaits(c.State, c.regional.Table(), deletion)
 		fetching = fetching || awaited
 		if size += max(1, len(deletion.Delta.Parts)); fetching { // the next round will take it
-			return size < roundKeys
+			return size < mostAhead
 		}
 		round.through, round.lastQueuedAt, round.tombstones = deletion.Place, deletion.QueuedAt, size
 		if !held { // as for most, which spares a look at the region's copy
@@ -190,5 +192,8 @@ func (c *collector) readDeletions(reader *deletionReader, after, horizon hlc.Tim
 		}
 		return size < most
 	})
+	if round.through != 0 { // the same keys may be wanted again after a drop, and be evicted by then
+		*reader = deletionReader{}
+	}
 	return round
 }
