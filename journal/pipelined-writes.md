@@ -110,3 +110,38 @@ now gives those readers their connection's token.
 The writer had the same fault, which showed in about one run of sixty: it sent each pipeline on a new connection.
 A reader in `eu` saw write 720, the first of a pipeline, and missed 716 to 719. Their stamps ended in 121, and 124 to 127.
 Nothing orders two connections' writes to different keys, so the writer now keeps one connection.
+
+## Why the aim is still missed
+
+The aim was Valkey's rate for 50 connections in pipelines of 16, with an order that holds through any crash. On a quiet 32-core machine Valkey did 126,600 `SET`s a second.
+With no pipeline it did 22,200, at a median of 1.9 ms, so that is what a sync costs there.
+
+**The limit is 31,000.** Two shards' logs commit or lose their entries apart. So if a write is proposed before the one ahead of it has committed, some crash keeps the later and loses the earlier.
+A connection therefore needs a sync at each change of shard, and 50 connections with 1.2 writes to a sync of 1.9 ms make 31,000 a second.
+
+**Braids do not escape that.** They keep the order of acknowledged writes only. In the simulator, a follower missed one frame, the leader proposed a braid of two writes, and was killed. The second write stayed and the first
+was gone, in both seeds. Without braids a pipeline that a crash cuts off leaves a prefix. So braids were not extended to several lanes, and stay off.
+
+| design, on paper | why not |
+| --- | --- |
+| Lanes agree on a braid's stamps under a lock | Each lane sends its own frames, so a plain crash between the two would break the order. |
+| Each log prepares its strand, and a second entry gives the verdict. A new leader asks the other shards | Right through any election. But a recovery after a power cut would have to ask too, before it could apply its own log, and a shard in doubt stops all its clients. It takes two commits, where one shard, with one commit, did only 95,100. |
+| Propose the next write once all three replicas have handed the last to their log stores | Every disk that has the later write then has the earlier. But two shards can recover from different disks, and the next stamp must be foreseen as for a braid. At 0.7 ms a step it would give about 85,000. |
+
+What remained was the time that a write spends on anything but its sync. Each row is one run of about two seconds, at the leader. The switches were scaffolding, and applied to every write.
+
+| thousands of `SET`s a second | pipelines of 16 | no pipeline |
+| --- | --- | --- |
+| as it was | 21.7; 21.9 | 15.9; 16.1 |
+| no naps, and no spacing of frames | 22.8 | 16.1 |
+| **no wait for a round,** and no spacing | 25.6 | 20.0 |
+| that, and no naps | 28.3 | 22.2 |
+| that, and the lane starts the next write itself, and replies wait for the pipeline's end | 30.2 | 21.6 |
+| that, but a round waits up to 1.5 ms for the one before it to be applied | 21.7 | 15.8 |
+| braids, with one lane | 77.9 | 14.7 |
+| a cluster of one shard, so that each pipeline is one chain | 95.1 | 16.4 |
+
+We had guessed that rounds which wait for each other would share syncs better. They lost all the gain.
+
+So a bare write now **presses** its leader, which starts a round within 0.25 ms unless its lane is crowded. A follower says so in a message of version 6. Writes that name a level keep the longer rounds, since their connections need not wait for them.
+Naps stay for [what they save](reactor.md), and replies are not held back for writes, since callers may share the connection.

@@ -431,6 +431,9 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 		return handle(r, from, decodeRuling, func(from topology.NodeID, given ruling) { g.member.inSync.onRuling(g, from, given) })
 	case loansMessage:
 		return g.onLoans(from, r)
+	case pressMessage:
+		g.submissions.pressed = g.member.leader == g.self
+		return nil
 	case probeMessage:
 		g.send(from, answerMessage, g.answer().Encode)
 		return nil
@@ -538,6 +541,7 @@ func (g *Group) Dispatch() {
 		g.drain(false)
 	}
 	g.forward()
+	g.forwardPress()
 }
 
 // Status describes the member.

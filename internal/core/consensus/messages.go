@@ -42,8 +42,9 @@ const (
 	receiptMessage
 	petitionMessage
 	rulingMessage
-	// This is sent only in a log that has version.Sixth.
+	// These are sent only from version.Sixth on.
 	loansMessage
+	pressMessage
 )
 
 func (h *Host) sendAt(address peers.Address, to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {

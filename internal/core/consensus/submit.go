@@ -57,6 +57,8 @@ type submissions struct {
 	nudged bool
 	// hurried means that a client may be waiting for one of the unsent.
 	hurried bool
+	// pressed means that Press has been called since the last proposal.
+	pressed bool
 }
 
 type submission struct {
@@ -141,6 +143,7 @@ func (g *Group) Propose() {
 	if m.leader != g.self {
 		return
 	}
+	s.pressed = false
 	g.dropLate()
 	for len(s.unsent) > 0 && m.leading.inboxBytes < mostUnappliedBytes && g.mayPropose() {
 		var own wire.Writer

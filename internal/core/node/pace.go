@@ -30,6 +30,9 @@ var (
 const (
 	// unhurriedPace is the time between regional rounds that carry nothing of a client's, such as other regions' writes.
 	unhurriedPace = 5 * time.Millisecond
+	// pressedPace is the time between those that a bare write waits for, unless the lane is crowded. Its connection
+	// can do nothing more meanwhile, so its client's rate is one write for each wait and commit.
+	pressedPace = 250 * time.Microsecond
 	// The tempo is chosen afresh after each loadWindow.
 	loadWindow = 50 * time.Millisecond
 )
@@ -92,6 +95,9 @@ func (p *pacer) tempo() tempo {
 func (p *pacer) pause() (pause time.Duration, wanted bool) {
 	logs := p.logs[peers.RegionalLog]
 	if p.braidsWait() || slices.ContainsFunc(logs, (*consensus.Group).Hurried) {
+		if !p.load.crowded && slices.ContainsFunc(logs, (*consensus.Group).Pressed) {
+			return pressedPace, true
+		}
 		return p.tempo().regional, true
 	}
 	return unhurriedPace, slices.ContainsFunc(logs, (*consensus.Group).Proposing)

@@ -383,6 +383,9 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 		write = regional.AcrossGaps(opened, write)
 	}
 	r.enter(c, timeline.RegionalLog)
+	if c.Bare {
+		r.regionalLog.Press()
+	}
 	r.regionalLog.Submit(write, deadline, func(result consensus.ProposalResult) {
 		switch outcome := r.regional.Outcome(); {
 		case result != consensus.Applied:
