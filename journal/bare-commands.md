@@ -114,3 +114,8 @@ The two figures for one connection are at the leader and at a follower.
 The lane's own write saves one wake-up of six, but puts clients' sockets on the node's busiest thread, so it was left out. Naps halve what four connections get, and
 stay because they [save much CPU at the peak](reactor.md). What remains is two trips and five wake-ups. Only a lease would remove the second trip, and a paused
 leader would then answer wrongly unless clocks mattered. A cache that can do without the promise logs in as eventual, and is nearly as fast as Valkey.
+
+## A pipeline's replies
+
+In a profile of 50 connections that sent `GET`s in pipelines of 16, writes to their sockets took 30% of the node's CPU, and more than finding the keys did. The first read's reply left by itself,
+and so did all that were ready whenever a later read had to visit a lane. Whoever starts a connection's next command now sends the replies too, and they linger for up to 1 ms while a weaker read is under way (`server/linger.go`).

@@ -86,5 +86,7 @@ These are transactions answered in 10 s in the simulator, which charges nothing 
 | their median, ms | 67 | 275 | 67 |
 | Sellers, buyers and one client of transactions in each region; that client's share, over four runs | | 23 to 54 | 54 to 86 |
 
+On real processes that shared three cores, 27 such clients made 507 sales in 8 s before, 1,742 after, and 1,896 on version 5. Their medians were 486, 118 and 102 ms. Each is one run.
+
 **What is left.** The buyers of the last row raise the past by requests on one key, which bring no other. Transactions beside those still fall short, and need their turns.
 A checkpoint's header grows by at most 128 keys, under version 6.

@@ -8,7 +8,7 @@
 
 **Fix.** A bare strong command's time runs from its arrival, and it is refused if its turn does not come within a second. The commands that arrived with it cost it nothing, so a batch still runs to its end.
 
-**What failed.** We found no way for such commands to share round trips and keep their order. [The decision](../bare-strong-commands.md) has the argument.
+**What failed.** We found no way for strong writes to share round trips and keep their order. Reads now do. [The decision](../bare-strong-commands.md) has the argument.
 
 **The fix split batches.** A test of the fix found it. A batch's 100 ms began at the connection's earlier read, even if that command had been answered, so half of 80 commands were refused.
 They now begin again at any read that finds no bare command under way. A batch that comes while an earlier one is still running can still be split.

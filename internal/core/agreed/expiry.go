@@ -30,7 +30,7 @@ func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard
 			return unheard == 0
 		}
 		record.Merge(parts, hlc.Vector{})
-		m.journal.Append(m.clock, c.Key)
+		m.noteChange(c.Key)
 		m.clock++
 	}
 }

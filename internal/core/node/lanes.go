@@ -38,8 +38,7 @@ type shared struct {
 	saving    sync.Mutex
 	longPause atomic.Pointer[error] // set only under saving
 
-	// confirmFor is the latest ticket for which every shard should have a confirmation, by confirmBy.
-	confirmFor, confirmBy atomic.Uint64
+	confirmAll [2]wantedConfirmation // by channel
 
 	coldReads atomic.Int32 // that wait for the disk
 

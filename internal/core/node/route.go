@@ -99,7 +99,7 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 func (n *Node) start(beganAt time.Duration, shard topology.ShardID, request *command.Request, counted *throttle.Throttle, done func(command.Response)) {
 	c := n.begin(request, counted, done)
 	c.Reroute, c.BeganAt = n.reroute, beganAt
-	if request.Pipelined && request.SeesRegion() && !request.Operation.Writes() {
+	if request.InRun || request.Pipelined && request.SeesRegion() && !request.Operation.Writes() {
 		n.confirmAll(c)
 	}
 	if n.hasArrived(request) {
@@ -135,31 +135,6 @@ func (n *Node) awaitArrival(c *replica.Call, next func()) {
 			c.Fail(errStranded)
 		}
 	})
-}
-
-// confirmAll readies every shard for the reads that came along with a call. They run
-// one after another, and would otherwise wait for a round trip in each shard.
-func (n *Node) confirmAll(c *replica.Call) {
-	for _, held := range n.held {
-		held.WantConfirmation(c.Ticket, c.Deadline)
-	}
-	if c.Ticket > n.shared.confirmFor.Load() {
-		n.shared.confirmBy.Store(uint64(c.Deadline))
-		raise(&n.shared.confirmFor, c.Ticket)
-		n.wakeOthers()
-	}
-}
-
-// confirmForOthers does this lane's part of another's confirmAll.
-func (n *Node) confirmForOthers() {
-	ticket := n.shared.confirmFor.Load()
-	if ticket == n.confirmedFor {
-		return
-	}
-	n.confirmedFor = ticket
-	for _, held := range n.held {
-		held.WantConfirmation(ticket, time.Duration(n.shared.confirmBy.Load()))
-	}
 }
 
 // answerAtOnce serves most reads, and refuses what the node has no room for.

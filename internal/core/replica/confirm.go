@@ -31,6 +31,13 @@ type confirmations struct {
 	wantedUntil time.Duration
 }
 
+// want has one begin at the next Flush, unless one that serves the ticket has begun already.
+func (c *confirmations) want(ticket uint64, deadline time.Duration) {
+	if c.latest < ticket {
+		c.wantedUntil = max(c.wantedUntil, deadline)
+	}
+}
+
 // confirmed reports whether the machine holds all that the region had shown when a request arrived, if that matters.
 func (r *Replica) confirmed(request *command.Request) bool {
 	return !request.SeesRegion() || (r.regional.Confirms(request.Ticket) && r.regional.Regained())
@@ -100,28 +107,34 @@ func (r *Replica) readConfirmed(c *Call) {
 	r.whenCovered(c, func() { r.fetchAndRead(c) })
 }
 
-// WantConfirmation has one begin at the next Flush, unless one that serves the ticket has begun already.
+// WantConfirmation sees to it that the regional log will have one that serves a ticket.
 func (r *Replica) WantConfirmation(ticket uint64, deadline time.Duration) {
-	if r.confirmations.latest < ticket && !r.regional.Confirms(ticket) && r.Serving() {
-		r.confirmations.wantedUntil = max(r.confirmations.wantedUntil, deadline)
+	if !r.regional.Confirms(ticket) && r.Serving() {
+		r.confirmations.want(ticket, deadline)
 	}
 }
 
-func (r *Replica) beginConfirmation() {
-	deadline := r.confirmations.wantedUntil
-	if deadline == 0 {
-		return
+func (r *Replica) beginConfirmations() {
+	if r.confirmations.wantedUntil != 0 {
+		r.beginOneOf(&r.confirmations, "confirmations", r.regionalLog.ReadNow, r.regional.Confirm)
 	}
+	if r.runs.wantedUntil != 0 {
+		r.beginOneOf(&r.runs.confirmations, "confirmations of strong logs", r.strongLog.Read, r.noteStrongConfirmation)
+	}
+}
+
+// beginOneOf begins the one that a log's confirmations want, and calls confirm with its number if it succeeds.
+func (r *Replica) beginOneOf(own *confirmations, counter string, read func(time.Duration, func(ok bool)), confirm func(number uint64)) {
 	// The number is taken first, so the log's ends are looked at after every read that it serves has arrived.
-	number := r.Tickets.Begin()
-	r.confirmations = confirmations{latest: number}
-	r.Counters["confirmations"]++
-	r.regionalLog.ReadNow(deadline, func(ok bool) {
+	deadline, number := own.wantedUntil, r.Tickets.Begin()
+	*own = confirmations{latest: number}
+	r.Counters[counter]++
+	read(deadline, func(ok bool) {
 		if ok {
-			r.regional.Confirm(number)
+			confirm(number)
 		}
-		if r.confirmations.latest == number {
-			r.confirmations.latest = 0
+		if own.latest == number {
+			own.latest = 0
 		}
 		r.fetches++ // so that the calls which wait are looked at again
 	})

@@ -189,7 +189,9 @@ func (r *Replica) conclude(result outcome, shown hlc.Vector) {
 		}
 		past = past.Join(r.ties().ShownIn(c.Key))
 	}
-	c.Done(r.answer(c.Request, result.reply, past))
+	response := r.answer(c.Request, result.reply, past)
+	response.TrueAt = c.trueAt
+	c.Done(response)
 }
 
 // share adds a call to this flush's publication for its key. The latest comparison includes all earlier ones.

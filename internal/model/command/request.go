@@ -44,6 +44,8 @@ type Request struct {
 	// Ticket is what Node.Ticket returned at some time after a bare request had arrived, or zero.
 	// It means nothing at another node, and does not travel.
 	Ticket uint64
+	// InRun means that a strong read may take effect as early as its Ticket. See JoinRun. It does not travel.
+	InRun bool
 	// Chain has writes that follow a bare one, and may share its commit. See chain.go.
 	Chain []Command
 
@@ -89,6 +91,8 @@ type Response struct {
 	Error *Error
 	// Chain answers the first so many of the request's. DoubtsChain says what became of the rest.
 	Chain []Response
+	// TrueAt, unless zero, is the ticket at which a read that was InRun took effect. It is not encoded.
+	TrueAt uint64
 	// Drained means that a read with BLOCK has found nothing new, and should wait. If another node said so, it
 	// is the Watcher, and WatchID is not zero. None of the three is encoded.
 	Drained bool

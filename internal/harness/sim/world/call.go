@@ -57,7 +57,10 @@ func (b *boot) laneFor(key []byte) *lane { return b.lanes[b.node.LaneFor(key).La
 // arrive has a pipelined read wait behind another, as on a connection. It may then find its ticket confirmed already.
 func (c *call) arrive() {
 	const waitsBehind = 2 * time.Millisecond
-	c.request.Ticket = c.boot.node.Ticket()
+	if !c.request.InRun { // or else a script is playing the connection
+		c.request.Ticket = c.boot.node.Ticket()
+		c.request.JoinRun(0, c.request.Pipelined, c.boot.node)
+	}
 	if !c.request.Pipelined || !c.request.SeesRegion() || c.request.Operation.Writes() {
 		c.serve()
 		return
