@@ -166,3 +166,20 @@ func (g *Group) checkProgress() {
 		m.progress.caughtUp = true
 	}
 }
+
+// AppliedByMajority returns, on a leader, how far it and enough followers for a commit have applied the log.
+// Only followers that are heard count, so with none that is as far as the leader has.
+func (g *Group) AppliedByMajority() uint64 {
+	reached := make([]uint64, 0, 8)
+	for follower, latest := range g.member.leading.applied {
+		if g.Peers.Alive(follower) {
+			reached = append(reached, latest.index)
+		}
+	}
+	slices.Sort(reached)
+	needed := min(len(g.config.Roster)/2, len(reached))
+	if needed == 0 {
+		return g.applied.Index
+	}
+	return min(g.applied.Index, reached[len(reached)-needed])
+}

@@ -55,12 +55,12 @@ func (b Batch) Readable() bool {
 	return true
 }
 
-// Cut returns the two batches that a sender would have made if it had stopped after mostBytes. It reports false if
-// there is no more than that. The batch must be Readable.
-func (b Batch) Cut(mostBytes int) (first, rest Batch, cut bool) {
+// Cut returns the two batches that a sender would have made if it had stopped after mostBytes or mostWrites. It reports
+// false if there is no more than that. The batch must be Readable.
+func (b Batch) Cut(mostBytes, mostWrites int) (first, rest Batch, cut bool) {
 	var last []byte
 	records := wire.NewReader(b.Records)
-	for records.More() && len(b.Records)-records.Remaining() < max(mostBytes, 1) {
+	for writes := 0; records.More() && writes < mostWrites && len(b.Records)-records.Remaining() < max(mostBytes, 1); writes++ {
 		last = records.Blob()
 	}
 	if !records.More() {

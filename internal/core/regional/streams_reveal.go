@@ -224,21 +224,3 @@ func (s *streams) noteRevealed(origin hlc.Region, stamp hlc.Timestamp, number ui
 	s.positions[origin].RevealedNumber = number
 	s.lastRevealed[origin] = stamp
 }
-
-// step returns as much of frontier as one entry should apply, after one that had previous.
-// A backlog is revealed a little at a time, so that requests are served in between: so many writes of each stream.
-func (s *streams) step(previous, frontier hlc.Vector, mostRevealed int) hlc.Vector {
-	for _, origin := range s.region.Others() {
-		position, count := &s.positions[origin], 0
-		if position.Number-position.RevealedNumber <= uint64(mostRevealed) {
-			continue
-		}
-		s.queues[origin].Read(max(position.Revealed, previous[origin]), func(stamp hlc.Timestamp, _ []byte) bool {
-			if count++; count == mostRevealed {
-				frontier[origin] = min(frontier[origin], stamp)
-			}
-			return stamp < frontier[origin]
-		})
-	}
-	return frontier
-}

@@ -197,7 +197,7 @@ func TestABatchIsCutWhereItsSenderWouldHaveStopped(t *testing.T) {
 		for rest, cut := whole, true; cut; {
 			sent, _ := sender.ReadBatch(us, receiver.Position(us), rest.After, whole.Closed, mostBytes)
 			var first Batch
-			if first, rest, cut = rest.Cut(mostBytes); !bytes.Equal(Receive(first), Receive(sent)) {
+			if first, rest, cut = rest.Cut(mostBytes, len(rest.Records)); !bytes.Equal(Receive(first), Receive(sent)) {
 				t.Fatalf("cut at %d bytes, a piece is %+v, and not %+v", mostBytes, first, sent)
 			}
 		}

@@ -15,16 +15,25 @@ import (
 // The window is sized for the distance between regions. Put in the log all at
 // once, it would stand ahead of every local write, so it goes in a chunk at a
 // time, as fast as the slowest replica applies them and the Pace allows. The frontier follows, and so does revealing.
+//
+// Nor does a backlog go in more than a stint ahead of what has been revealed. The frontier is the least over all shards,
+// so it then keeps near to what the slowest one shows. Otherwise a token from a quick shard would have a slow one reveal
+// a whole window before it could take that client's write, and a leap would have to replay as much.
 type intake struct {
 	accepted hlc.Timestamp // how far the commands that wait or are submitted reach
 	// waiting holds two senders' windows at most. Further batches are dropped, and sent again.
 	waiting                      []arrival
 	waitingBytes, submittedBytes int
+	submitted                    arrival // the latest batch, without its command
+	// Since heldAt, the stream has had over a stint to reveal, and has stayed revealed up to heldFrom.
+	heldAt   time.Duration
+	heldFrom hlc.Timestamp
 	// Those commands bring the span with spanID up to so many blocks.
-	spanID       uint64
-	spanBlocks   int
-	lead         lead
-	appliedBytes int // since the last command in lead
+	spanID        uint64
+	spanBlocks    int
+	lead          lead
+	appliedBytes  int    // since the last command in lead
+	appliedNumber uint64 // the stream's, after that command
 	// pausedUntil is when the Pace allows the next command.
 	pausedUntil time.Duration
 }
@@ -35,12 +44,21 @@ type arrival struct {
 	// took is how long its origin took to write it, if it is part of a backlog or of a span.
 	// Otherwise it is zero.
 	took time.Duration
-	// closed is the batch's. It is zero for a part of a merged span.
+	// These are the batch's. They are zero for a part of a merged span.
 	closed hlc.Timestamp
+	number uint64
 }
 
-// busy reports whether any command waits or is submitted.
-func (in *intake) busy() bool { return in.waitingBytes+in.submittedBytes > 0 }
+// takesIn reports whether more of a stream is on its way into the log. Batches that are held back do not count while a span
+// may have to pass them, or a lost part of that would never be sent again.
+func (e *Exchange) takesIn(origin hlc.Region) bool {
+	in := &e.intakes[origin]
+	if in.submittedBytes > 0 || len(in.waiting) == 0 {
+		return in.submittedBytes > 0
+	}
+	goal := e.spanGoal(origin)
+	return goal == 0 || e.Machine.SpannedTo(origin, goal) == goal || !e.holdsBack(origin)
+}
 
 // dropBatches keeps a span from waiting behind the batches that it stands for. If it fails they are sent again.
 func (in *intake) dropBatches() {
@@ -60,6 +78,9 @@ func (l *lead) note(index uint64, now time.Duration) {
 	l[leadChunks-1] = applied{index, now}
 }
 
+func (l *lead) oldest() applied { return l[0] }
+func (l *lead) latest() applied { return l[leadChunks-1] }
+
 type applied struct {
 	index uint64
 	at    time.Duration
@@ -71,13 +92,46 @@ const (
 	leadChunks = 4
 	// followerPatience keeps a follower that crawls, or has much else to catch up on, from stopping a drain.
 	followerPatience = 200 * time.Millisecond
+	// majorityPatience is for one without which the log cannot commit. It takes no more entries while it has much to apply,
+	// so to outrun it would stop the clients' writes too.
+	majorityPatience = 3 * time.Second
+	// backlogStintTime lets a busy stream gain on its origin, though each step may wait for word from the third region.
+	backlogStintTime = 400 * time.Millisecond
+	// holdPatience ends the hold on a stream that reveals nothing. Its writes then cost only room, and are safer in two regions.
+	holdPatience = 2 * time.Second
 )
 
-// outruns reports whether another chunk would be too far ahead of a follower.
-func (e *Exchange) outruns(lately *lead) bool {
-	oldest := lately[0]
-	return e.Clock.Since(oldest.at) < followerPatience && e.Group.AppliedByAll() < oldest.index
+// outruns reports whether to wait for a follower that has yet to apply an earlier command.
+func (e *Exchange) outruns(earlier applied) bool {
+	if e.Clock.Since(earlier.at) < followerPatience && e.Group.AppliedByAll() < earlier.index {
+		return true
+	}
+	return e.Clock.Since(earlier.at) < majorityPatience && e.Group.AppliedByMajority() < earlier.index
 }
+
+// holdsBack reports whether the next arrival is part of a backlog, and must wait until more has been revealed.
+//
+// That cannot deadlock, for the reason that the sender's window cannot, and it has the same exceptions.
+func (e *Exchange) holdsBack(origin hlc.Region) bool {
+	in, position := &e.intakes[origin], e.Machine.Position(origin)
+	if next := in.waiting[0].closed; next == 0 || !e.isOld(next) || !e.Machine.TakesSpans(origin) {
+		return false
+	}
+	if in.submittedBytes > 0 && in.submitted.closed > position.Closed {
+		position.Closed, position.Number = in.submitted.closed, in.submitted.number
+	}
+	stint := regional.Stint{Writes: e.Machine.StintWrites(), Time: backlogStintTime + e.Group.Slowness()}
+	if !position.Exceeds(stint) || position.Closed < e.needed()[origin] {
+		return false
+	}
+	if in.heldFrom != position.Revealed || in.heldAt == 0 {
+		in.heldFrom, in.heldAt = position.Revealed, e.Clock.Elapsed()
+	}
+	return e.Clock.Since(in.heldAt) < holdPatience || e.spanGoal(origin) != 0
+}
+
+// isOld reports whether a write of this time belongs to a backlog.
+func (e *Exchange) isOld(stamp hlc.Timestamp) bool { return e.Clock.Now().Sub(stamp) > paceMemory }
 
 // hasRoomFor keeps an exhausted disk's last room. With none at all it could not even log that a backlog may be trimmed, and would stay full for good.
 //
@@ -134,15 +188,19 @@ func (e *Exchange) onBatch(from *remote, batch regional.Batch) {
 		e.Frontier.Stride()
 	}
 	batch.WrittenOff = e.Machine.WrittenOff()[batch.Origin]
-	old := len(batch.Records) >= e.ChunkBytes && e.Clock.Now().Sub(batch.Closed) > paceMemory
+	old := len(batch.Records) >= e.ChunkBytes && e.isOld(batch.Closed)
 	crowded := e.Pace.crowded(e.Clock.Elapsed())
 	// What arrives during a drain is part of it, or all of that would go in at once behind the last chunk.
 	old = old || (crowded && len(in.waiting) > 0 && in.waiting[len(in.waiting)-1].took > 0)
 	in.accepted = accepted
 	// The frontier moves by a batch of every shard at once, and any request can then have all of that revealed in one turn.
-	inPieces := old && crowded && batch.Epoch == e.Machine.Position(batch.Origin).Epoch
+	pieceBytes := len(batch.Records)
+	if old && crowded {
+		pieceBytes = e.ChunkBytes / piecesInChunk
+	}
+	inPieces := (old || e.isOld(batch.After)) && batch.Epoch == e.Machine.Position(batch.Origin).Epoch
 	for inPieces {
-		piece, rest, cut := batch.Cut(e.ChunkBytes / piecesInChunk)
+		piece, rest, cut := batch.Cut(pieceBytes, e.Machine.StintWrites()/2)
 		if !cut {
 			break
 		}
@@ -161,7 +219,7 @@ func (in *intake) queue(batch regional.Batch, old bool) {
 	if batch.Closed <= in.accepted {
 		return
 	}
-	next := arrival{command: regional.Receive(batch), closed: batch.Closed}
+	next := arrival{command: regional.Receive(batch), closed: batch.Closed, number: batch.Number}
 	if old {
 		next.took = batch.Closed.Sub(in.accepted)
 	}
@@ -178,9 +236,12 @@ func (e *Exchange) feed(origin hlc.Region) {
 		in.waiting = slices.Delete(in.waiting, 0, 1)
 	}
 	now := e.Clock.Elapsed()
-	for len(in.waiting) > 0 && in.submittedBytes < e.ChunkBytes && now >= in.pausedUntil && !e.outruns(&in.lead) {
+	for len(in.waiting) > 0 && in.submittedBytes < e.ChunkBytes && now >= in.pausedUntil && !e.outruns(in.lead.oldest()) && !e.holdsBack(origin) {
 		command, term := in.waiting[0].command, e.term
 		took := in.waiting[0].took
+		if next := in.waiting[0]; next.closed != 0 {
+			in.submitted = arrival{closed: next.closed, number: next.number}
+		}
 		if in.waiting[0].closed == 0 {
 			pause := e.Pace.afterSpanPart(len(command), took, e.Peers.DurableTrip(e.Peers.Self()), now)
 			in.pausedUntil = now + max(pause, e.Pace.turn(toStore(len(command)), took, now))
@@ -206,16 +267,17 @@ func (e *Exchange) feed(origin hlc.Region) {
 			case result != consensus.Applied || e.Machine.Outcome().Refused:
 				*in = intake{submittedBytes: in.submittedBytes}
 			case took > 0 || len(command) >= e.ChunkBytes:
-				e.noteApplied(in, len(command))
+				e.noteApplied(origin, len(command))
 			}
 		})
 	}
 }
 
-// noteApplied adds to the lead for each chunk, in however many pieces.
-func (e *Exchange) noteApplied(in *intake, size int) {
-	if in.appliedBytes += size; in.appliedBytes >= e.ChunkBytes {
-		in.appliedBytes = 0
+// noteApplied adds to the lead for each chunk or stint, in however many pieces.
+func (e *Exchange) noteApplied(origin hlc.Region, size int) {
+	in, number := &e.intakes[origin], e.Machine.Position(origin).Number
+	if in.appliedBytes += size; in.appliedBytes >= e.ChunkBytes || number >= in.appliedNumber+uint64(e.Machine.StintWrites()) {
+		in.appliedBytes, in.appliedNumber = 0, number
 		in.lead.note(e.Group.Applied().Index, e.Clock.Elapsed())
 	}
 }
@@ -233,4 +295,9 @@ func (e *Exchange) pauseAfterBatch(origin hlc.Region, size int, took time.Durati
 		from = max(in.pausedUntil, now-mostMadeUp)
 	}
 	in.pausedUntil = from + pause
+}
+
+// needed is as in holding, for each stream.
+func (e *Exchange) needed() hlc.Vector {
+	return e.Frontier.Leap().Join(e.Accounted()).Join(e.Frontier.Relayed())
 }

@@ -44,7 +44,7 @@ type Pace struct {
 
 	drainingUntil, writingUntil, readingUntil, crowdedUntil time.Duration
 
-	turns turns
+	turns, foldTurns turns
 }
 
 // NoteRead says that a read has needed the core, as the first of each key does during a fold.
@@ -134,19 +134,31 @@ func (p *Pace) afterSpanPart(size int, took, diskDelay, now time.Duration) time.
 
 // foldStep returns how much the cursor's next command should fold, and how long the one after it must wait.
 // Steps are small while there are clients to hold up. A span is in the order of its keys, so its next rows are mostly like the last.
-func (p *Pace) foldStep(chunkBytes int, last regional.FoldStep, now time.Duration) (size int, pause time.Duration) {
+func (p *Pace) foldStep(chunkBytes, stintRows int, last regional.FoldStep, now time.Duration) (size int, pause time.Duration) {
 	const rowsInCrowd, usualRowBytes = 256, 32
-	size = chunkBytes / 4
-	if now >= max(p.writingUntil, p.readingUntil) {
-		size = 2 * chunkBytes
-	}
 	rowBytes := max(last.Bytes/max(last.Rows, 1), usualRowBytes)
+	size = min(chunkBytes/4, stintRows*rowBytes)
+	if !p.hasClients(now) {
+		size = min(2*chunkBytes, 4*stintRows*rowBytes) // the first client to come waits behind it
+	}
 	if p.crowded(now) {
 		size = min(size, rowsInCrowd*rowBytes)
 		pause = p.foldPause * time.Duration(size) / time.Duration(max(chunkBytes/4, 1))
 	}
 	return size, max(pause, p.share(size, foldedPerPause, now), p.turn(toFold(size, size/rowBytes), math.MaxInt64, now))
 }
+
+// afterFoldStep returns how long a fold must wait after a step that took so long, from its submission until it was applied.
+// The clients' writes in that log have waited for it, and in the others for its reads. So beside any clients a lane's folds
+// take turns, and get a share of the time by what they really cost. That is far more for cold keys, or on a machine that is full.
+func (p *Pace) afterFoldStep(took, now time.Duration) time.Duration {
+	if !p.hasClients(now) {
+		return 0
+	}
+	return p.foldTurns.take(max(took, 0), now)
+}
+
+func (p *Pace) hasClients(now time.Duration) bool { return now < max(p.writingUntil, p.readingUntil) }
 
 // ReplayDivisor returns by how much to divide what strong logs that are far behind may apply in one turn.
 func (p *Pace) ReplayDivisor(now time.Duration) int {

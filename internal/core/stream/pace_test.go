@@ -94,7 +94,7 @@ func TestEveryKindOfCatchingUpGivesWayAsFarAsBatchesDo(t *testing.T) {
 	if pause := p.afterSpanPart(chunkBytes, took, 0, p.now); pause > took/leastSpeed {
 		t.Errorf("a part that took %v to write waits for %v", took, pause)
 	}
-	if _, pause := p.foldStep(chunkBytes, regional.FoldStep{}, p.now); pause < longestPause/2 {
+	if _, pause := p.foldStep(chunkBytes, 4096, regional.FoldStep{}, p.now); pause < longestPause/2 {
 		t.Errorf("a step of a fold waits for %v", pause)
 	}
 	if p.ReplayDivisor(p.now) == 1 {
@@ -123,9 +123,9 @@ func TestStoringASpanGivesWayToTheLogWithNoClients(t *testing.T) {
 func TestAFoldTakesSmallStepsBesideClientsWhoOnlyRead(t *testing.T) {
 	const chunkBytes = 256 << 10
 	var p Pace
-	alone, _ := p.foldStep(chunkBytes, regional.FoldStep{}, time.Hour)
+	alone, _ := p.foldStep(chunkBytes, 4096, regional.FoldStep{}, time.Hour)
 	p.NoteRead(time.Hour)
-	if size, pause := p.foldStep(chunkBytes, regional.FoldStep{}, time.Hour); size > alone/8 || pause != 0 {
+	if size, pause := p.foldStep(chunkBytes, 4096, regional.FoldStep{}, time.Hour); size > alone/8 || pause != 0 {
 		t.Errorf("a step has %d bytes, against %d with no clients, and the next waits for %v", size, alone, pause)
 	}
 }
@@ -150,7 +150,7 @@ func TestAFoldNeverRunsFlatOutOnABusyNode(t *testing.T) {
 			p.run(time.Millisecond, true, true, always(3*time.Millisecond))
 			for shard := range dueAt {
 				if p.now >= dueAt[shard] {
-					size, pause := p.foldStep(chunkBytes, regional.FoldStep{Bytes: 100 * rowBytes, Rows: 100}, p.now)
+					size, pause := p.foldStep(chunkBytes, 4096, regional.FoldStep{Bytes: 100 * rowBytes, Rows: 100}, p.now)
 					dueAt[shard] = p.now + pause
 					folded += size
 				}
@@ -162,7 +162,7 @@ func TestAFoldNeverRunsFlatOutOnABusyNode(t *testing.T) {
 	}
 	p := calm(3 * time.Millisecond)
 	p.run(10*time.Second, true, false, always(3*time.Millisecond))
-	if _, pause := p.foldStep(chunkBytes, regional.FoldStep{}, p.now); pause > time.Millisecond {
+	if _, pause := p.foldStep(chunkBytes, 4096, regional.FoldStep{}, p.now); pause > time.Millisecond {
 		t.Errorf("beside a few quick writes, a fold pauses for %v", pause)
 	}
 }
@@ -211,7 +211,7 @@ func TestAFoldGivesWayToWritesThatAreNotYetSlow(t *testing.T) {
 	for latency, want := range map[time.Duration]time.Duration{4 * time.Millisecond: leastFoldPause, 8 * time.Millisecond: mostFoldPause} {
 		p := calm(3 * time.Millisecond)
 		p.run(10*time.Second, true, true, always(latency))
-		if _, pause := p.foldStep(256<<10, regional.FoldStep{Bytes: 1000, Rows: 1}, p.now); pause != want {
+		if _, pause := p.foldStep(256<<10, 4096, regional.FoldStep{Bytes: 1000, Rows: 1}, p.now); pause != want {
 			t.Errorf("beside writes of %v, a step of a fold waits for %v, not %v", latency, pause, want)
 		}
 	}

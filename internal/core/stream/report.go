@@ -100,7 +100,7 @@ func (e *Exchange) ownReport() report {
 	}
 	others := e.region.Others()
 	comparing := own.reconciling() || e.remotes[others[0]].reconciling() || e.remotes[others[1]].reconciling()
-	needed := e.Frontier.Leap().Join(e.Accounted()).Join(e.Frontier.Relayed())
+	needed := e.needed()
 	for origin := range hlc.Region(hlc.Regions) {
 		held := holding{Position: m.Position(origin), needed: needed[origin], wanted: own.reconciling()}
 		held.retainedAfter, held.last, _ = m.Retained(origin)
@@ -134,7 +134,7 @@ func (e *Exchange) sendReport(region hlc.Region) {
 	own := e.reported
 	if e.Peers.Version() >= version.Sixth {
 		for origin := range hlc.Region(hlc.Regions) {
-			own.committing[origin] = e.intakes[origin].busy() || e.Machine.Position(origin).Closed > own.streams[origin].Closed
+			own.committing[origin] = e.takesIn(origin) || e.Machine.Position(origin).Closed > own.streams[origin].Closed
 		}
 	}
 	for _, node := range e.Cluster.HoldersIn(e.Shard, region) {

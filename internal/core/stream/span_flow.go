@@ -145,7 +145,7 @@ func (e *Exchange) maySpan(region, origin hlc.Region) bool {
 	possible := theirs.goal == e.merging.target && (e.heard(third) || r.streams[third].Closed >= theirs.goal)
 	begun := f.spans.goal != 0 || theirs.reached > r.streams[origin].Closed
 	// The switch must replay whatever has come in batches, so even a fairly short backlog is worth merging.
-	long := f.draining || own.Number > r.streams[origin].Number+uint64(e.SpanWrites/4)
+	long := f.draining || own.Number > r.streams[origin].Number+uint64(e.SpanWrites/4) || heldShort(own, r.streams[origin].Position, theirs.goal)
 	return plain && mergeable && possible && (begun || long)
 }
 

@@ -139,16 +139,23 @@ func (e *Exchange) tickRelay(origin hlc.Region) {
 	}
 }
 
+// coldLeapAfter is how old a backlog of cold keys must be, for far fewer writes to be worth a leap. A replay must read
+// each key before the next write can show, and a leap none. It is longer than such a leap takes, or one would follow another for ever.
+const coldLeapAfter = 5 * time.Second
+
 // isFarBehind compares a copy of a stream with its origin's, whose last write is given.
 // The count alone would not do, since a busy stream has many writes on their way at any moment. Into a slow log they
 // are so for seconds, and to rest the batches for a span would only put it further behind.
 func (e *Exchange) isFarBehind(copied, source regional.Position, last hlc.Timestamp) bool {
-	enough := e.SpanWrites
-	if e.Machine.Folding() { // a replay would also have to fold each write's key
+	enough, behind := e.SpanWrites, last.Sub(copied.Closed)-e.Group.Slowness()
+	switch {
+	case e.Machine.Cold() && behind > coldLeapAfter:
+		enough = max(enough/regional.ColdCost, 1)
+	case e.Machine.Folding(): // a replay would also have to fold each write's key
 		enough -= enough / 2
 	}
 	many := source.Number > copied.Number+uint64(enough)
-	return many && source.Epoch == copied.Epoch && last.Sub(copied.Closed) > paceMemory+e.Group.Slowness()
+	return many && source.Epoch == copied.Epoch && behind > paceMemory
 }
 
 // aim raises the target if this shard is far behind. It waits until every region has reached the last one,
@@ -249,7 +256,7 @@ func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
 		accepted = blocks
 	}
 	// With nothing on its way, the machine's word is the latest. It may have discarded what it had.
-	if in.spanID == part.ID && in.busy() {
+	if in.spanID == part.ID && e.takesIn(part.Origin) {
 		accepted = max(accepted, in.spanBlocks)
 	}
 	end := part.First + len(part.Content)
@@ -287,14 +294,39 @@ type cursor struct {
 	submitted   bool
 	pausedUntil time.Duration
 	lead        lead
+	// awaitedFollowers means that the next step has had to wait until they had applied the last.
+	awaitedFollowers bool
+}
+
+// mayFold has the followers finish each step before the next, if there are clients. Theirs wait behind it too, and for longer
+// on a slow machine. So the time that they took counts as the step's.
+func (e *Exchange) mayFold() bool {
+	c, now := &e.cursor, e.Clock.Elapsed()
+	if !e.Machine.Folding() || c.submitted || now < c.pausedUntil {
+		return false
+	}
+	if !e.Pace.hasClients(now) {
+		return !e.outruns(c.lead.oldest())
+	}
+	last := c.lead.latest()
+	if e.outruns(last) {
+		c.awaitedFollowers = true
+		return false
+	}
+	if c.awaitedFollowers {
+		const toHear = 40 * time.Millisecond // a follower of a quiet log says how far it has come only at a heartbeat
+		c.awaitedFollowers = false
+		c.pausedUntil = now + e.Pace.afterFoldStep(now-last.at-toHear-e.Group.Slowness(), now)
+	}
+	return now >= c.pausedUntil
 }
 
 func (e *Exchange) tickFold() {
-	c, now, term := &e.cursor, e.Clock.Elapsed(), e.term
-	if !e.Machine.Folding() || c.submitted || now < c.pausedUntil || e.outruns(&c.lead) {
+	if !e.mayFold() {
 		return
 	}
-	size, pause := e.Pace.foldStep(e.ChunkBytes, e.Machine.LastFoldStep(), now)
+	c, now, term := &e.cursor, e.Clock.Elapsed(), e.term
+	size, pause := e.Pace.foldStep(e.ChunkBytes, e.Machine.StintWrites(), e.Machine.LastFoldStep(), now)
 	c.submitted = true
 	c.pausedUntil = now + pause
 	e.Group.Submit(regional.Fold(size), e.commitDeadline(), func(consensus.ProposalResult) {
@@ -302,6 +334,8 @@ func (e *Exchange) tickFold() {
 			return
 		}
 		c.submitted = false
+		ended := e.Clock.Elapsed()
+		c.pausedUntil = max(c.pausedUntil, ended+e.Pace.afterFoldStep(ended-now-e.Group.Slowness(), ended))
 		c.lead.note(e.Group.Applied().Index, e.Clock.Elapsed())
 		if !e.Machine.Folding() {
 			e.Counters["span folds"]++
@@ -335,4 +369,10 @@ func (e *Exchange) resumeFreezes() {
 	for _, ready := range waiting {
 		e.freeze(ready)
 	}
+}
+
+// heldShort reports whether holdsBack could keep a copy of a stream from reaching a goal by batches, until the frontier moves.
+func heldShort(source, copied regional.Position, goal hlc.Timestamp) bool {
+	copied.Closed, copied.Number = goal, source.Number
+	return copied.Exceeds(regional.Stint{Writes: regional.ColdStintWrites, Time: backlogStintTime})
 }

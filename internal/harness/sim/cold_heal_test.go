@@ -5,14 +5,11 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // The backlog is too small for a span, and us has none of its keys in memory. The writer is the only load.
 func TestARegionThatWasNotCutOffTakesWritesWhileItRevealsColdKeys(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A210", "SET probe 1 gave")
 	const keys, writers = 20_000, 200
 	stageWith(t, 1, func(shape *Shape) {
 		fullSize(shape)
