@@ -19,3 +19,6 @@ Sharing one connection would halve the sockets, but needs a rule for simultaneou
   A ten-minute cut was not run. After 2 s the sender is in the same state however long the cut lasts.
 - At first `Send` only queued, and a goroutine for each peer wrote, to keep system calls out of the core (reasoned).
   [Measuring](write-latency.md) overturned that: without TLS, `Send` now writes a small frame itself if none is waiting.
+- Under TLS every frame still woke that goroutine, since Go's TLS fails for good after a short write. The socket beneath it now takes all of a write and keeps
+  what the kernel has no room for, so both kinds of connection have one path. At 6,000 requests a second on seven crowded cores, in three alternating runs,
+  nine nodes used 3.83, 4.06 and 4.26 cores before, and 3.67, 3.91 and 4.01 after.

@@ -68,7 +68,11 @@ type DialFunc func(ctx context.Context, name, address string) (net.Conn, error)
 // DialTCP is the DialFunc for plain TCP.
 func DialTCP(ctx context.Context, _, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, Control: limitSilence}
-	return dialer.DialContext(ctx, "tcp", address)
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return newPromptSocket(connection.(*net.TCPConn))
 }
 
 // Dialer returns the DialFunc for mutual TLS, or for plain TCP if there is no keyring.

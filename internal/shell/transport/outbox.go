@@ -8,7 +8,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -49,7 +48,7 @@ type outbox struct {
 type link struct {
 	connection net.Conn
 	writer     *bufio.Writer
-	socket     syscall.RawConn // nil under TLS
+	socket     *promptSocket // nil unless DialTCP made it
 	closed     atomic.Bool
 }
 
@@ -61,7 +60,7 @@ func (o *outbox) add(frame []byte) (kept bool) {
 	case o.bytes >= leastQueuedBytes && o.peerBytes.Load() >= maxQueuedBytes:
 		return false
 	case o.bytes == 0 && o.link.sendNow(frame):
-		if o.bytes = o.link.writer.Buffered(); o.bytes == 0 {
+		if o.bytes = len(o.link.socket.waiting()); o.bytes == 0 {
 			return true
 		}
 	default:
@@ -77,15 +76,13 @@ func (o *outbox) add(frame []byte) (kept bool) {
 }
 
 // sendNow gives a small frame to the kernel without waiting, which saves waking
-// the outbox's goroutine. Whatever the kernel has no room for is left in the writer.
+// the outbox's goroutine. Whatever the kernel has no room for is left in the socket.
 func (l *link) sendNow(frame []byte) (taken bool) {
 	if l == nil || l.socket == nil || l.closed.Load() || headerBytes+len(frame) > l.writer.Available() {
 		return false
 	}
-	framed, written := appendFrame(l.writer.AvailableBuffer(), frame), 0
-	_ = l.socket.Control(func(descriptor uintptr) { written = writeNow(descriptor, framed) }) // the next flush meets any failure
-	l.writer.Write(framed[written:])
-	return true
+	_, err := l.connection.Write(appendFrame(l.writer.AvailableBuffer(), frame))
+	return err == nil // otherwise the goroutine meets the failure too, and dials again
 }
 
 func (o *outbox) run(ctx context.Context) {
@@ -130,10 +127,8 @@ func (o *outbox) write(ctx context.Context, frames []queuedFrame) error {
 		if err != nil {
 			return err
 		}
-		o.link = &link{connection: connection, writer: bufio.NewWriterSize(stallWriter{connection}, writeBufferBytes)}
-		if plain, isPlain := connection.(syscall.Conn); isPlain {
-			o.link.socket, _ = plain.SyscallConn()
-		}
+		o.link = &link{connection: connection, socket: makePrompt(connection)}
+		o.link.writer = bufio.NewWriterSize(o.link, writeBufferBytes)
 		go o.link.watch(ctx)
 		if o.complaint != "" {
 			o.logger.Info("reached a peer")
@@ -144,6 +139,9 @@ func (o *outbox) write(ctx context.Context, frames []queuedFrame) error {
 		frame.writeTo(o.link.writer)
 	}
 	err := o.link.writer.Flush()
+	if err == nil {
+		err = o.link.drain()
+	}
 	if err != nil {
 		o.link.close()
 	}
@@ -171,15 +169,22 @@ func (l *link) close() {
 	l.connection.Close()
 }
 
-// stallWriter fails when a connection stops making progress, however large the write.
-type stallWriter struct{ connection net.Conn }
-
-func (w stallWriter) Write(content []byte) (written int, err error) {
+// Write fails when the connection stops making progress, however large the content.
+func (l *link) Write(content []byte) (written int, err error) {
 	for written < len(content) && err == nil {
-		w.connection.SetWriteDeadline(time.Now().Add(stallTimeout))
+		l.connection.SetWriteDeadline(time.Now().Add(stallTimeout))
 		var count int
-		count, err = w.connection.Write(content[written:min(written+stallBytes, len(content))])
-		written += count
+		count, err = l.connection.Write(content[written:min(written+stallBytes, len(content))])
+		if written += count; err == nil {
+			err = l.drain()
+		}
 	}
 	return written, err
+}
+
+func (l *link) drain() error {
+	if l.socket == nil {
+		return nil
+	}
+	return l.socket.drain()
 }
