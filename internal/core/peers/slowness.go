@@ -21,7 +21,7 @@ const (
 	judgeEvery = 100 * time.Millisecond
 	// A write to the log, or a round trip in the region, is worth judging from noticeableWait.
 	noticeableWait = 25 * time.Millisecond
-	// A round trip of severeWait is no mere queue of a busy lane, and soon costs clients their answers.
+	// A round trip of severeWait soon costs clients their answers.
 	severeWait = 250 * time.Millisecond
 	// A wait is clearly longer than another if it is over waitFactor times as long.
 	waitFactor = 4
@@ -137,18 +137,18 @@ func (t *traffic) note(trip time.Duration, bytes int) {
 	t.frames, t.bytes, t.trips = t.frames+1, t.bytes+bytes, t.trips+trip
 }
 
-// judge ends a period. Excused means that distance, or a full lane at either end, may account for a slight wait.
-func (t *traffic) judge(excused bool) {
+// judge ends a period, in which a round trip of up to usual was to be expected.
+func (t *traffic) judge(usual time.Duration) {
 	const heavyBytes = 25_000 // in a period, which is 2 Mbit/s
 	if t.frames == 0 {
 		return
 	}
-	switch t.trip = t.trips / time.Duration(t.frames); {
-	case t.trip > severeWait:
-		t.late.note(severe)
-	default:
-		t.late.note(weightIf(t.trip > noticeableWait && !excused, slight))
+	t.trip = t.trips / time.Duration(t.frames)
+	weight := slight
+	if t.trip > severeWait {
+		weight = severe
 	}
+	t.late.note(weightIf(t.trip > usual, weight))
 	t.heavy = t.late.evidence > 0 && (t.heavy || t.bytes > heavyBytes)
 	t.frames, t.bytes, t.trips = 0, 0, 0
 }
@@ -187,10 +187,21 @@ func (p *knowledge) judgeSpeed() (complaint string) {
 func (p *knowledge) judgeTraffic() (blamed bool) {
 	for _, id := range p.neighbours {
 		other := &p.all[id]
-		other.traffic.judge(!p.Near(id) || other.pace.Supply == 0 || other.pace.full() || p.vitals.slowness.processors.full())
+		other.traffic.judge(p.usualTrip(id))
 		blamed = blamed || (other.pace.blames && p.Silence(id) < lostAfter)
 	}
 	return blamed
+}
+
+// usualTrip allows for distance, and for a full lane at either end. Whoever led would have one, and throttles bound its queue.
+func (p *knowledge) usualTrip(id topology.NodeID) time.Duration {
+	switch theirs := p.all[id].pace; {
+	case theirs.full() || p.vitals.slowness.processors.full():
+		return waitFactor * severeWait
+	case !p.Near(id) || theirs.Supply == 0:
+		return severeWait
+	}
+	return noticeableWait
 }
 
 // shortOfProcessors also reports whether there was anyone to compare with.
