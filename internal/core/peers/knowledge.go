@@ -16,7 +16,8 @@ type knowledge struct {
 	elsewhere atomic.Pointer[[]topology.NodeID] // see Elsewhere
 	rumour    rumour
 
-	processors atomic.Pointer[Processors] // see SetProcessors
+	processors atomic.Pointer[Processors]        // see SetProcessors
+	quicker    atomic.Pointer[[]topology.NodeID] // see Quicker
 
 	self    topology.NodeID
 	cluster *topology.Map

@@ -180,7 +180,31 @@ func (p *knowledge) judgeSpeed() (complaint string) {
 		s.complaint, s.fitAt = "", now
 	}
 	s.shunned = now-s.fitAt > shunAfter || (s.shunned && p.health != Well)
+	p.noteQuicker()
 	return s.complaint
+}
+
+func (p *knowledge) noteQuicker() {
+	if !p.vitals.slowness.shunned {
+		p.quicker.Store(nil)
+		return
+	}
+	var quicker []topology.NodeID
+	for _, id := range p.neighbours {
+		if p.Near(id) && !p.Lost(id) && !p.Shunned(id) {
+			quicker = append(quicker, id)
+		}
+	}
+	p.quicker.Store(&quicker)
+}
+
+// Quicker returns nil unless this node is Shunned. It then lists the nodes of its region that clients should use instead.
+// Any goroutine may call it, and none may change the list.
+func (p *Peers) Quicker() []topology.NodeID {
+	if list := p.shared.knowledge.quicker.Load(); list != nil {
+		return *list
+	}
+	return nil
 }
 
 // judgeTraffic reports whether a leader blames this node.

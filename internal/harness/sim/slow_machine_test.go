@@ -175,6 +175,9 @@ func (s *shop) expectNamed(slow *world.Machine, complaint string) {
 	s.Until(time.Second, slow.Awake)
 	s.expect(strings.Contains(slow.Status().Unwell, complaint), "%v complains of %q", slow, slow.Status().Unwell)
 	s.expect(s.shuns(slow), "clients are still sent to %v", slow)
+	slow.Visit(func(n *node.Node) {
+		s.expect(len(n.Peers.Quicker()) == len(s.clients), "%v sends its clients to %v", slow, n.Peers.Quicker())
+	})
 	for _, other := range s.clients {
 		s.expect(other.Status().Unwell == "", "%v complains that %s", other, other.Status().Unwell)
 	}

@@ -251,6 +251,7 @@ func (h *host) live(ctx context.Context) error {
 		Braids:       braids(),
 		Reactors:     server.ReactorsFor(h.cores),
 		Now:          h.loop.date,
+		Quicker:      h.core.Peers.Quicker,
 	})
 	h.frontUsage = front.Usage
 	h.measureDisk()

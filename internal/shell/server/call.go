@@ -41,7 +41,7 @@ type call struct {
 	prefixed bool
 	// borrowed means that the request was answered with its words still in the parser's buffer, so they are gone.
 	borrowed bool
-	// followsMoved is the connection's, when a prefixed call began.
+	// followsMoved is the connection's, when the call began.
 	followsMoved bool
 	// behindWatch means that the connection was watching a key when the call began.
 	behindWatch bool

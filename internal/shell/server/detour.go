@@ -32,7 +32,7 @@ func (d *detour) consider(c *call) {
 	if c.response.Error == nil || len(c.response.Chain) > 0 || !c.mayBeRedirected() {
 		return
 	}
-	if c.movedTo = c.pipeline.server.insteadOf(c.response.Error); c.movedTo != nil {
+	if c.movedTo = c.pipeline.server.insteadOf(c); c.movedTo != nil {
 		d.unsent++
 		if !d.active.Swap(true) {
 			time.AfterFunc(detourTime, c.pipeline.endIdleDetour)

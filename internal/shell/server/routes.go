@@ -82,12 +82,17 @@ func (r routes) ranked(shard topology.ShardID) []topology.NodeID {
 // makes every cluster client look for new routes.
 //
 // Clients send the command again by themselves, so only an error that means "not applied" may be replaced.
-func (s *Server) insteadOf(err *command.Error) []topology.NodeID {
+func (s *Server) insteadOf(c *call) []topology.NodeID {
+	err := c.response.Error
 	if err.Class != command.NoQuorum && err.Class != command.Behind && err.Class != command.Overloaded {
 		return nil
 	}
 	if elsewhere := s.config.Backend.Elsewhere(); len(elsewhere) > 0 {
 		return elsewhere
+	}
+	// A slow node still serves, so a client that may have no other is left in peace.
+	if c.followsMoved && s.config.Quicker != nil {
+		return s.config.Quicker()
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func (c *connection) decideWaits(call *call, tokens []byte, partial bool) (err *
 		return err
 	}
 	// A request could overtake a WATCH that is in the same pipeline, so this waits for the answer.
-	call.behindWatch = c.isWatching()
+	call.behindWatch, call.followsMoved = c.isWatching(), c.followsMoved
 	if call.behindWatch && !request.Operation.Writes() && request.Level != command.Strong {
 		seeWatched(request)
 		call.waivesToken = !needsPast
