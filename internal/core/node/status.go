@@ -95,6 +95,9 @@ func (n *Node) describeLinks(report *status.Node) {
 		case n.Peers.Detours(id):
 			report.RelayedAbroad = append(report.RelayedAbroad, name)
 		}
+		if n.Peers.Benched(id) {
+			report.Benched = append(report.Benched, name)
+		}
 		if !n.Peers.Near(id) {
 			region := n.Cluster.Regions[n.Cluster.Nodes[id].Region]
 			report.Linked[region] = report.Linked[region] || n.Peers.LinkedDirectly(id)

@@ -212,6 +212,9 @@ func TestALeaderOnAThinLinkHurtsNobodyElse(t *testing.T) {
 						s.open(shopLoad{load.perSecond, load.valueBytes * nodes / 3}, slow)
 						s.thin(s.sentInASecond(slow)*percent/100, []*world.Machine{slow}, s.Machines)
 						s.expectNoHarm(slow)
+						s.expect(slices.ContainsFunc(s.clients, func(m *world.Machine) bool {
+							return slices.Equal(m.Status().Benched, []string{slow.Name})
+						}), "nobody reports %v", slow)
 						if percent == 20 { // it cannot even follow
 							s.expectNamed(slow, "later than its neighbours")
 						}

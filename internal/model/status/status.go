@@ -34,6 +34,8 @@ type Node struct {
 	Relayed []string `json:"relayed,omitempty"`
 	// RelayedAbroad lists those of other regions.
 	RelayedAbroad []string `json:"relayed_abroad,omitempty"`
+	// Benched lists the nodes that it does not prefer as leaders, since they have lately lost a lead for answering late under load.
+	Benched []string `json:"benched,omitempty"`
 	// Linked says, for each other region in which it has peers, whether it has a working direct link with any.
 	Linked map[string]bool `json:"linked,omitempty"`
 	// BehindMilliseconds gives, for each other region, how far this region's

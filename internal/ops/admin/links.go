@@ -81,3 +81,19 @@ func (o *Overview) deadLinkBetween(region, node string) (link [2]string, dead bo
 	}
 	return link, false
 }
+
+// benchWarnings names the nodes whose links may be too slow to lead on. As followers they can seem well.
+func benchWarnings(answers []Answer) (warnings []Problem) {
+	for _, answer := range answers {
+		benches := func(other Answer) bool {
+			return other.Report != nil && slices.Contains(other.Report.Benched, answer.Name)
+		}
+		if slices.ContainsFunc(answers, benches) {
+			warnings = append(warnings, Problem{
+				answer.Name + " lost its leads because it answered late under load.",
+				"Check the speed of its network link. It is given another try within sixteen minutes.",
+			})
+		}
+	}
+	return warnings
+}

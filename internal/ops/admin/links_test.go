@@ -28,3 +28,13 @@ func TestALinkBetweenRegionsIsDeadOnlyIfNoNodeHasIt(t *testing.T) {
 	answers[3].Report.RelayedAbroad = []string{"us-1", "us-2"}
 	expect(1, "The link between us and ap is down", "only by way of")
 }
+
+func TestABenchedNodeIsNamedOnce(t *testing.T) {
+	answers := healthy()
+	answers[1].Report.Benched = []string{"us-1"}
+	answers[2].Report.Benched = []string{"us-1"}
+	overview := Summarize(answers)
+	if warnings := fmt.Sprint(overview.Warnings); strings.Count(warnings, "lost its leads") != 1 || !strings.Contains(warnings, "us-1 lost") || len(overview.Problems) > 0 {
+		t.Errorf("the warnings are %s, and the problems %v", warnings, overview.Problems)
+	}
+}

@@ -114,6 +114,7 @@ func Summarize(answers []Answer) *Overview {
 	o.findLag()
 	o.Warnings = append(rackWarnings(answers), slices.Concat(copyWarnings(answers), o.linkWarnings(), expiryWarnings(answers))...)
 	o.findVersions()
+	o.Warnings = append(o.Warnings, benchWarnings(answers)...)
 	o.Warnings = append(o.Warnings, erasureWarnings(answers)...)
 	o.Warnings = append(o.Warnings, asideWarnings(o.Regions, answers)...)
 	o.Healthy = len(o.Problems) == 0
