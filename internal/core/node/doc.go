@@ -36,7 +36,7 @@
 //  9. A node is only as well as its worst lane. If one misses its turn the node is Unwell, and after a second it falls
 //     silent as a whole (pulse.go). Peers therefore never wait for a member that is dead on a machine that is alive.
 //  10. Bare reads draw tickets from one counter. The limits on requests, on what they carry, on unsaved checkpoints and
-//     on a full disk's room hold for the node. The cache is divided, though each part has its own slack. Limits on
+//     on a full disk's room hold for the node. The cache is divided, and its parts lend to each other (arena.Pool). Limits on
 //     time, such as rations, hold for each lane, since each has a processor.
 //  11. What each replica has found out about the disk is posted for the others (consensus/disk_check.go). It starts as unknown.
 //

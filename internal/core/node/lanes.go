@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/arena"
 )
 
 type replicaPointer = atomic.Pointer[replica.Replica]
@@ -28,6 +29,7 @@ type shared struct {
 	replicas []replicaPointer // by shard; nil where this node has none
 	disk     consensus.Disk
 	totals   replica.Totals
+	caches   arena.Pool
 
 	amending   sync.Mutex
 	orders     atomic.Pointer[orders]

@@ -158,7 +158,11 @@ func (n *Node) newCache(random *rand.Rand) *table.Cache {
 	if config.Memory != nil {
 		supply = config.Memory(budget)
 	}
-	return table.NewCache(budget, table.Secrets{Digest: config.DigestKey, Memory: keyed.NewKey(random)}, supply)
+	cache := table.NewCache(budget, table.Secrets{Digest: config.DigestKey, Memory: keyed.NewKey(random)}, supply)
+	if !n.alone() { // clients that go to leaders read only one lane's shards
+		cache.ShareWith(&n.shared.caches)
+	}
+	return cache
 }
 
 // split returns a source for another lane, which is as hard to predict as the one that it comes from.

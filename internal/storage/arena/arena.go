@@ -52,9 +52,11 @@ type Arena struct {
 	seed   maphash.Seed
 	keeper Keeper
 	supply func(size int) []byte
+	member *member // nil unless it is in a pool
 
 	queue    []uint32 // the numbers of the segments in use, oldest first
 	free     []uint32
+	vacant   []uint32 // those whose memory has gone to the pool
 	live     int
 	liveTiny int
 	added    int // in this epoch
@@ -289,11 +291,7 @@ func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, standing st
 
 func (a *Arena) allocate(size int) (entry, place) {
 	if len(a.queue) == 0 || a.filled[a.queue[len(a.queue)-1]]+size > a.segmentSize {
-		if len(a.free) == 0 {
-			a.free, a.filled = append(a.free, uint32(len(a.filled))), append(a.filled, 0)
-			a.segments.Store(new(append(*a.segments.Load(), &a.supply(a.segmentSize)[0])))
-		}
-		a.queue, a.free = append(a.queue, a.free[len(a.free)-1]), a.free[:len(a.free)-1]
+		a.queue = append(a.queue, a.takeFree())
 	}
 	newest := a.queue[len(a.queue)-1]
 	where := placeOf(newest, a.filled[newest])
@@ -301,6 +299,31 @@ func (a *Arena) allocate(size int) (entry, place) {
 	rest := a.from(where)
 	prefetch.Beyond(rest[:size])
 	return rest[:size], where
+}
+
+// takeFree returns the number of an empty segment.
+func (a *Arena) takeFree() (number uint32) {
+	if len(a.free) == 0 {
+		a.addSegment(&a.supply(a.segmentSize)[0])
+	}
+	number, a.free = a.free[len(a.free)-1], a.free[:len(a.free)-1]
+	return number
+}
+
+func (a *Arena) addSegment(memory *byte) {
+	if len(a.vacant) == 0 {
+		a.vacant, a.filled = append(a.vacant, uint32(len(a.filled))), append(a.filled, 0)
+		a.segments.Store(new(append(*a.segments.Load(), nil)))
+	}
+	number := a.vacant[len(a.vacant)-1]
+	(*a.segments.Load())[number] = memory // no reader looks there until the index has an entry in it
+	a.vacant, a.free = a.vacant[:len(a.vacant)-1], append(a.free, number)
+}
+
+func (a *Arena) giveUpSegment() (memory *byte) {
+	number := a.takeFree()
+	a.vacant = append(a.vacant, number)
+	return (*a.segments.Load())[number]
 }
 
 func placeOf(segment uint32, offset int) place {
@@ -315,6 +338,9 @@ const futilePerAdded, futileTrims = 4, 64
 // Trim frees space, a little at a time unless the arena is far over its budget.
 func (a *Arena) Trim() {
 	const slackSegments = 8
+	if a.member != nil {
+		a.rebalance()
+	}
 	excess := func() int { return len(a.queue)*a.segmentSize - min(a.budget, 2*a.live+slackSegments*a.segmentSize) }
 	a.futile = max(0, a.futile-a.segmentSize/futileTrims)
 	worthwhile := func() bool { return len(a.queue) > 1 && a.futile < a.segmentSize }
@@ -327,6 +353,9 @@ func (a *Arena) Trim() {
 }
 
 func (a *Arena) emptyOldest() {
+	if a.member != nil && !a.Roomy() {
+		a.member.noteShortage()
+	}
 	oldest := a.queue[0]
 	for offset := 0; offset < a.filled[oldest]; {
 		e := a.at(placeOf(oldest, offset))

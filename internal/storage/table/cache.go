@@ -79,6 +79,9 @@ func NewCache(budget int, secrets Secrets, supply func(size int) []byte) *Cache 
 	return c
 }
 
+// ShareWith lets the cache's packed keys have more or less than its budget, as those of a pool's other caches need. Call it first.
+func (c *Cache) ShareWith(pool *arena.Pool) { pool.Join(c.packed) }
+
 // SpanBytes returns how much memory one shard's spans may keep until they are folded. A shard has two tables, so all
 // shards together add three quarters to the budget.
 func (c *Cache) SpanBytes() int { return c.budget / 2 * 3 / max(2, len(c.tables)) }
