@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -54,7 +55,10 @@ func (n *Node) TryColdRead(now Time, request *command.Request) (response command
 func (c ColdRead) Begun() bool { return c.load != nil }
 
 // Fetch calls done once the disk has answered, on any goroutine. That must then Answer or Abandon the read.
-func (c ColdRead) Fetch(done func()) { c.lane.shared.config.State.ReadLater(c.load.Read, done) }
+func (c ColdRead) Fetch(done func()) {
+	state := c.lane.shared.config.State
+	disk.SearchLater(state, state, c.load.Read, done)
+}
 
 // Answer ends the read. If it has no answer after all, as when a checkpoint has overtaken it, the request is for Serve.
 func (c ColdRead) Answer(request *command.Request) (response command.Response, answered bool) {

@@ -61,6 +61,10 @@ func (s *watchedStore) finish(done func()) {
 
 func (s *watchedStore) ReadLater(read, done func()) { s.Store.ReadLater(read, func() { s.post(done) }) }
 
+func (s *watchedStore) SearchLater(search func(disk.Reader), done func()) {
+	disk.SearchLater(s.Store, s.Store, search, func() { s.post(done) })
+}
+
 func (s *watchedStore) ScanLater(read, done func()) {
 	disk.ScanLater(s.Store, read, func() { s.post(done) })
 }

@@ -38,8 +38,11 @@ func (r *readerThreads) change(searches uint64) int {
 
 func keepThreadsForReaders(state *runs.Store) {
 	threads := readerThreads{searches: state.ThreadedReads()}
+	loops := 0
 	for range time.Tick(readerSampleInterval) {
-		change := threads.change(state.ThreadedReads())
+		newLoops := direct.Loops() - loops // each keeps a place for as long as it is busy
+		loops += newLoops
+		change := threads.change(state.ThreadedReads()) + newLoops
 		if change != 0 {
 			runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + change)
 		}

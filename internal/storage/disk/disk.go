@@ -51,6 +51,24 @@ func ScanLater(store Store, read, done func()) {
 	}
 }
 
+// SearchLater is ReadLater for a quick search of a reader, which is usually the store itself. Search must use only the Reader that
+// it is given, and wait for nothing else. A reader that has a method of this name may then run many on one thread.
+func SearchLater(store Store, reader Reader, search func(Reader), done func()) {
+	searcher, searches := reader.(interface {
+		SearchLater(search func(Reader), done func())
+	})
+	if searches {
+		searcher.SearchLater(search, done)
+	} else {
+		SearchApart(store, reader, search, done)
+	}
+}
+
+// SearchApart is SearchLater for a search that may wait for anything.
+func SearchApart(store Store, reader Reader, search func(Reader), done func()) {
+	store.ReadLater(func() { search(reader) }, done)
+}
+
 // ScanFamily is Scan, ascending, for a family whose first row has the key span.Start. If there is no such row, it
 // need visit none. A Reader that has a method of this name does it in one search, of the rows as they are at one moment,
 // so visit may stop once it has as many as the first says there are. Any other may show a first row that is older than the

@@ -227,8 +227,12 @@ func (f *pendingFetch) start(own *fetcher) {
 	c.fetched++
 	fetched, size, durable := &Record{key: []byte(f.key)}, 0, t.durable
 	lookups := t.folding.beginLookups(fetched.key)
-	f.store.ReadLater(func() {
-		size = fetched.read(t.space, f.entriesToo)
+	later := disk.SearchLater
+	if len(lookups) > 0 { // which read the store by themselves
+		later = disk.SearchApart
+	}
+	later(f.store, t.space.Reader, func(reader disk.Reader) {
+		size = fetched.read(disk.Space{Reader: reader, Prefix: t.space.Prefix}, f.entriesToo)
 		for _, lookup := range lookups {
 			size += lookup.Read()
 		}

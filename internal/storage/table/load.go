@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/arena"
+	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 // A load lets TryRead answer for a key that the cache lacks, with no help from the core.
@@ -63,15 +64,15 @@ func (l *Load) Record() *Record {
 // Wanted reports whether TryRead missed for want of rows that the load could bring.
 func (l *Load) Wanted() bool { return l.table != nil && l.record.missed }
 
-// Read waits for the disk.
-func (l *Load) Read() {
+// Read gets the key's rows from the table's store.
+func (l *Load) Read(store disk.Reader) {
 	posted := l.table.posted.Load()
 	if posted == nil {
 		return
 	}
 	l.durable = posted.durable
 	l.fetched.key = append(l.fetched.key[:0], l.record.key...)
-	l.size, l.whole = l.fetched.readSmall(l.table.space, true, MostLoadBytes)
+	l.size, l.whole = l.fetched.readSmall(disk.Space{Reader: store, Prefix: l.table.space.Prefix}, true, MostLoadBytes)
 }
 
 // Size returns about how much memory the rows take.

@@ -50,7 +50,7 @@ func (t *trial) load(key string) {
 		return
 	}
 	meanwhile()
-	load.Read()
+	load.Read(t.store)
 	meanwhile()
 	t.table.Post()
 	t.table.TryRead([]byte(key), load.Record())
@@ -99,7 +99,7 @@ func TestALoadOfADroppedKeyHasItsDeletionInItsPast(t *testing.T) {
 	keys.Post()
 	load := new(table.Load)
 	keys.TryRead([]byte("dropped"), load.Record())
-	load.Read()
+	load.Read(store)
 	keys.TryRead([]byte("dropped"), load.Record())
 	if found := load.Record(); found.Missed() || found.Vector() != keys.Collected {
 		t.Errorf("the load missed: %v, and has the vector %v", found.Missed(), found.Vector())
@@ -155,7 +155,7 @@ func TestLoadsBesideARunningCoreAreWholeAndCurrent(t *testing.T) {
 				if read(); !load.Wanted() {
 					continue
 				}
-				load.Read()
+				load.Read(store)
 				if stamps := read(); !load.Record().Missed() {
 					answered.Add(1)
 					if stamps[0] < least || stamps[1] != stamps[0] || stamps[2] != stamps[0] {

@@ -22,7 +22,8 @@ const (
 	// smallSector suits the offset and length on most. Reading by it moves about half as many bytes for a block of 4 KiB.
 	smallSector = 512
 	// lentBytes is the size of the buffers that are reused. A larger read gets one of its own.
-	lentBytes = 32 << 10
+	lentBytes     = 32 << 10
+	mostTaskBytes = 64 << 10
 	// ThreadedAtOnce is how many reads are worth having under way if each holds a thread.
 	ThreadedAtOnce = 16
 )
@@ -69,8 +70,19 @@ func View(file uintptr, offset int64, size int, use func(content []byte)) error 
 
 // Fill is View into a Buffer of the caller's, which must be longer than size by twice Alignment.
 func Fill(file uintptr, buffer []byte, offset int64, size int) (content []byte, err error) {
+	return (*Task)(nil).Fill(file, buffer, offset, size)
+}
+
+// Fill is the function of that name for a task. It steps aside for a read that is too large to check and copy in a moment.
+func (t *Task) Fill(file uintptr, buffer []byte, offset int64, size int) (content []byte, err error) {
+	if size > mostTaskBytes {
+		t.StepAside()
+	}
 	if extra := delay.Load(); extra != nil {
-		time.Sleep((*extra)())
+		if length := (*extra)(); length > 0 {
+			t.StepAside()
+			time.Sleep(length)
+		}
 	}
 	sector := smallSector
 	if largeSectors.Load() {
@@ -78,10 +90,10 @@ func Fill(file uintptr, buffer []byte, offset int64, size int) (content []byte, 
 	}
 	skip := int(offset % int64(sector))
 	whole := (skip + size + sector - 1) / sector * sector
-	filled, err := readSectors(file, buffer[:whole], offset-int64(skip), sector)
+	filled, err := t.readSectors(file, buffer[:whole], offset-int64(skip), sector)
 	if errors.Is(err, syscall.EINVAL) && sector == smallSector {
 		largeSectors.Store(true)
-		return Fill(file, buffer, offset, size)
+		return t.Fill(file, buffer, offset, size)
 	} else if err != nil {
 		return nil, err
 	}
@@ -92,9 +104,9 @@ func Fill(file uintptr, buffer []byte, offset int64, size int) (content []byte, 
 }
 
 // readSectors stops short only at the file's end. A read that met a bad sector may have given those before it, so it asks again.
-func readSectors(file uintptr, into []byte, offset int64, sector int) (filled int, err error) {
+func (t *Task) readSectors(file uintptr, into []byte, offset int64, sector int) (filled int, err error) {
 	for filled < len(into) && filled%sector == 0 {
-		count, err := read(file, into[filled:], offset+int64(filled))
+		count, err := t.read(file, into[filled:], offset+int64(filled))
 		if err != nil || count == 0 {
 			return filled, err
 		}

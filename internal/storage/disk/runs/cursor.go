@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/direct"
 )
 
 // query is what a cursor is asked for.
@@ -17,6 +18,8 @@ type query struct {
 	access access
 	// mostBlockBytes, unless it is zero, has a reader fail with errLargeBlock rather than read more at once.
 	mostBlockBytes int
+	// task is nil unless the reader is one.
+	task *direct.Task
 }
 
 // access is how a reader will use the blocks.
@@ -56,7 +59,7 @@ func newCursor(pieces []piece, asked query) *cursor {
 	c := cursors.Get().(*cursor)
 	c.pieces, c.query = pieces, asked
 	c.window.reset(asked.order, asked.access)
-	c.window.mostBytes = asked.mostBlockBytes
+	c.window.mostBytes, c.window.task = asked.mostBlockBytes, asked.task
 	return c
 }
 
@@ -139,6 +142,9 @@ func (c *cursor) beginPiece() error {
 		next, c.pieces = c.pieces[last], c.pieces[:last]
 	} else {
 		next, c.pieces = c.pieces[0], c.pieces[1:]
+	}
+	if next.file.index.Load() == nil {
+		c.query.task.StepAside()
 	}
 	index, err := next.file.loaded()
 	if err != nil || !next.file.mayHold(c.query.family) {

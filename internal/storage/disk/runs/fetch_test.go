@@ -14,7 +14,10 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-var fetchRate = flag.Float64("fetch-rate", 10_000, "how many fetches BenchmarkFetch starts in a second")
+var (
+	fetchRate    = flag.Float64("fetch-rate", 10_000, "how many fetches BenchmarkFetch starts in a second")
+	fetchAsTasks = flag.Bool("fetch-as-tasks", true, "whether they share a loop, or each has a goroutine")
+)
 
 // BenchmarkFetch starts fetches as a node's loops do, in rounds and whether or not earlier ones have ended. The table has a base
 // and 15 checkpoints, on the real disk. The cost of the rounds themselves is measured first, and left out.
@@ -58,14 +61,18 @@ func BenchmarkFetch(b *testing.B) {
 		return cpuTime() - cpuBefore
 	}
 	idle := offer(func(int) {})
+	later := disk.SearchApart
+	if *fetchAsTasks {
+		later = disk.SearchLater
+	}
 	var cpu time.Duration
 	for b.Loop() {
 		var fetching sync.WaitGroup
 		cpu += offer(func(number int) {
 			own, began := shopRows{rand.New(rand.NewPCG(m.Uint64(), 0)), items, nil}, time.Now()
 			fetching.Add(1)
-			s.ReadLater(func() {
-				own.fetch(b, s)
+			later(s, s, func(reader disk.Reader) {
+				own.fetch(b, reader)
 				waits[number] = time.Since(began)
 			}, fetching.Done)
 		}) - idle

@@ -109,12 +109,21 @@ const bufferSlack = 2 * direct.Alignment
 
 // read returns some of the file, within a direct.Buffer.
 func (f *file) read(buffer []byte, offset int64, size int) (content []byte, err error) {
+	return f.readIn(nil, buffer, offset, size)
+}
+
+// readIn is read for a task, which may be nil.
+func (f *file) readIn(task *direct.Task, buffer []byte, offset int64, size int) (content []byte, err error) {
 	if !f.used.Load() {
 		f.used.Store(true)
 	}
-	f.opening.RLock()
+	if !f.opening.TryRLock() { // whoever wants it may be waiting for another task of the same loop
+		task.StepAside()
+		f.opening.RLock()
+	}
 	for f.handle == nil {
 		f.opening.RUnlock()
+		task.StepAside()
 		if err := f.folder.open(f); err != nil {
 			return nil, err
 		}
@@ -126,6 +135,7 @@ func (f *file) read(buffer []byte, offset int64, size int) (content []byte, err 
 		f.folder.threadedReads.Add(1)
 	}
 	if !f.bypasses {
+		task.StepAside()
 		count, err := f.handle.ReadAt(buffer[:size], offset)
 		if count == size {
 			err = nil
@@ -133,10 +143,11 @@ func (f *file) read(buffer []byte, offset int64, size int) (content []byte, err 
 		return buffer[:size], err
 	}
 	defer f.folder.files.BeginRead().End()
-	content, err = direct.Fill(f.descriptor, buffer, offset, size)
+	content, err = task.Fill(f.descriptor, buffer, offset, size)
 	if err == nil {
 		return content, nil
 	}
+	task.StepAside()
 	err = f.folder.files.Reread(f.folder.pathOf(f.number), func() (err error) {
 		content, err = direct.Fill(f.descriptor, buffer, offset, size)
 		return err

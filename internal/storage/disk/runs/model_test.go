@@ -77,10 +77,10 @@ func (m shopRows) put(batch *disk.Batch, k shopKind, item int, whole bool) {
 	}
 }
 
-func (m shopRows) fetch(b *testing.B, s *Store) {
+func (m shopRows) fetch(b *testing.B, store disk.Reader) {
 	kind, item := m.draw(func(k shopKind) float64 { return k.fetches })
 	key, rows := kind.key(item), 0
-	s.ScanFamily(disk.Span{Start: key, End: append(slices.Clip(key), '{')}, math.MaxInt, func(_, value []byte) bool {
+	disk.ScanFamily(store, disk.Span{Start: key, End: append(slices.Clip(key), '{')}, math.MaxInt, func(_, value []byte) bool {
 		if rows++; rows == 1 && binary.LittleEndian.Uint32(value) != uint32(item) {
 			b.Errorf("%q has another item's head", key)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/direct"
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 )
@@ -92,6 +93,7 @@ type Store struct {
 	stopping   context.Context
 	stop       context.CancelFunc
 	background sync.WaitGroup
+	searching  sync.WaitGroup // the calls of SearchLater that run as tasks
 }
 
 // Open takes over a Pebble store that is in a folder, and has not been written since it was opened.
@@ -232,12 +234,17 @@ func (s *Store) Scan(span disk.Span, order disk.Order, visit func(key, value []b
 
 // ScanFamily is for disk.ScanFamily. It reads no run that is older than the first row's unless visit wants more.
 func (s *Store) ScanFamily(span disk.Span, mostBytes int, visit func(key, value []byte) bool) (small bool) {
+	return s.scanFamily(nil, span, mostBytes, visit)
+}
+
+func (s *Store) scanFamily(task *direct.Task, span disk.Span, mostBytes int, visit func(key, value []byte) bool) (small bool) {
 	current := s.hold()
 	defer current.release()
 	position, found := findTable(current.tables, span.Start[:s.layout.Table(span.Start)])
 	if found && current.converted(current.tables[position]) {
-		return current.scanFamily(current.tables[position], span, mostBytes, visit)
+		return current.scanFamily(current.tables[position], span, query{mostBlockBytes: mostBytes, task: task}, visit)
 	}
+	task.StepAside()
 	first, found := s.get(current, span.Start)
 	if found && visit(span.Start, first) {
 		current.Scan(disk.Span{Start: only(span.Start).to, End: span.End}, disk.Ascending, visit)
@@ -260,6 +267,7 @@ func (s *Store) Close() error {
 	s.stop()
 	s.mutex.Unlock()
 	s.background.Wait()
+	s.searching.Wait()
 	s.mutex.Lock()
 	for len(s.queue) > 0 {
 		s.drained.Wait()

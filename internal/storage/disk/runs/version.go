@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/direct"
 )
 
 // TableError is a failure to read one table's files.
@@ -160,11 +161,12 @@ func (v *version) scanTable(t *table, span disk.Span, order disk.Order, visit fu
 }
 
 // scanFamily opens the runs from the newest, until one has the family's first row. Most keys are only that.
-func (v *version) scanFamily(t *table, span disk.Span, mostBytes int, visit func(key, value []byte) bool) (small bool) {
+func (v *version) scanFamily(t *table, span disk.Span, asked query, visit func(key, value []byte) bool) (small bool) {
 	s := v.newScan(t, visit)
 	wanted, overlaps := t.namesIn(span)
 	s.family = hashOf(wanted.from)
-	asked := query{names: wanted, family: &s.family, access: fetching, mostBlockBytes: mostBytes}
+	asked.names, asked.family, asked.access = wanted, &s.family, fetching
+	s.task = asked.task
 	s.rows.start(nil, asked)
 	defer s.rows.close()
 	unopened, found := len(t.runs), false
@@ -195,6 +197,7 @@ type tableScan struct {
 	version *version
 	table   *table
 	visit   func(key, value []byte) bool
+	task    *direct.Task
 	rows    merged
 	family  familyHash
 	key     []byte
@@ -220,6 +223,7 @@ func (s *tableScan) offerAll() (more bool) {
 
 func (s *tableScan) advance() {
 	if !s.rows.next() && s.rows.err != nil && !errors.Is(s.rows.err, errLargeBlock) {
+		s.task.StepAside()
 		s.version.fail(TableError{s.table.Start, s.rows.err})
 	}
 }

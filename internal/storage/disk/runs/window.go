@@ -32,7 +32,9 @@ type window struct {
 	low, high int
 	ahead     int // blocks for the next read
 	cacheable int // blocks that may still use the cache
-	mostBytes int // as in query
+	// These are as in query.
+	mostBytes int
+	task      *direct.Task
 
 	first   int     // the number of the first block in content
 	offsets []int64 // where each of those starts, and the last ends
@@ -122,7 +124,7 @@ func (w *window) fill() (err error) {
 		return errLargeBlock
 	}
 	w.reserve(w.size())
-	w.content, err = w.file.read(*w.buffer, w.offsets[0], w.size())
+	w.content, err = w.file.readIn(w.task, *w.buffer, w.offsets[0], w.size())
 	return err
 }
 
