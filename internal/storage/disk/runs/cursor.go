@@ -151,11 +151,7 @@ func (c *cursor) beginPiece() error {
 		return next.file.blame(err)
 	}
 	c.wanted = next.within(c.query.names)
-	low := max(0, index.upTo(c.wanted.from, true, &c.window.walker)-1)
-	high := low + 1
-	if !c.wanted.single() {
-		high = index.upTo(c.wanted.to, false, &c.window.walker)
-	}
+	low, high := index.between(c.wanted, &c.window.walker)
 	c.window.cover(next.file, index, low, high)
 	c.begun = false
 	return nil

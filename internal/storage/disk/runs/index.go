@@ -19,12 +19,15 @@ const groupBlocks = 32
 type index struct {
 	fences []byte
 	groups []group
+	// firsts has each group's first fence again. Side by side, they cost a search far fewer misses of the processor's cache.
+	firsts []byte
 	blocks int
 }
 
 type group struct {
-	at     int   // in fences
-	offset int64 // of its first block
+	at              int    // in fences
+	offset          int64  // of its first block
+	first, firstEnd uint32 // in firsts
 }
 
 func parseIndex(fences []byte, rowBytes int64) (*index, error) {
@@ -39,6 +42,12 @@ func parseIndex(fences []byte, rowBytes int64) (*index, error) {
 		if !rows.next() {
 			return nil, errMalformedRow
 		}
+		if parsed.blocks%groupBlocks == 0 {
+			begun := &parsed.groups[len(parsed.groups)-1]
+			begun.first = uint32(len(parsed.firsts))
+			parsed.firsts = append(parsed.firsts, rows.name...)
+			begun.firstEnd = uint32(len(parsed.firsts))
+		}
 		size, _ := binary.Uvarint(rows.value)
 		if size <= sealBytes || size > math.MaxInt32 {
 			return nil, damaged("the index has a block of an impossible size")
@@ -51,18 +60,28 @@ func parseIndex(fences []byte, rowBytes int64) (*index, error) {
 	return parsed, nil
 }
 
-func (x *index) memory() int64 { return int64(len(x.fences) + 16*len(x.groups)) }
+func (x *index) memory() int64 { return int64(len(x.fences) + 24*len(x.groups) + len(x.firsts)) }
 
-// upTo counts the blocks whose fences are before a name, or also at it. The walker is only for its memory.
+// between returns the blocks, from low up to high, that may have some names. The walker is only for its memory.
+func (x *index) between(wanted names, walker *rowReader) (low, high int) {
+	high = x.upTo(wanted.from, true, walker)
+	low = max(0, high-1)
+	// Most searches are for one family, which ends before the next fence.
+	if high == 0 || high < x.blocks && bytes.Compare(walker.name, wanted.to) < 0 {
+		high = x.upTo(wanted.to, false, walker)
+	}
+	return low, high
+}
+
+// upTo counts the blocks whose fences are before a name, or also at it. Unless that is none or all, it leaves the walker at the next.
 func (x *index) upTo(name []byte, orAt bool, walker *rowReader) int {
 	limit := 0
 	if orAt {
 		limit = 1
 	}
 	groups := sort.Search(len(x.groups), func(number int) bool {
-		walker.start(x.fences[x.groups[number].at:])
-		walker.next()
-		return bytes.Compare(walker.name, name) >= limit
+		each := &x.groups[number]
+		return bytes.Compare(x.firsts[each.first:each.firstEnd], name) >= limit
 	})
 	if groups == 0 {
 		return 0

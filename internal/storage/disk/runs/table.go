@@ -14,10 +14,6 @@ type names struct{ from, to []byte }
 
 func only(name []byte) names { return names{name, append(slices.Clip(name), 0)} }
 
-func (n names) single() bool {
-	return len(n.to) == len(n.from)+1 && n.to[len(n.from)] == 0 && bytes.HasPrefix(n.to, n.from)
-}
-
 func (n names) empty() bool { return n.to != nil && bytes.Compare(n.from, n.to) >= 0 }
 
 func (n names) within(other names) names {
