@@ -25,3 +25,58 @@ So nearly half of all reads used a lane, and all but a few for one reason.
 | Who caches the key? | Its lane, later, in a batch. Nobody waits for that, and a lane that is far behind is given no more. | An arena with several writers would cost every write a lock. |
 | How are large values kept from holding up small ones? | The store's index knows a block's size, so a load gives up on one of over 48 KiB before it reads. The lane's turns then apply. | The filter of heavy keys belongs to the lane. |
 | What bounds it? | 512 reads at once. The rest go to the lanes, whose throttles refuse what the disk cannot serve. | Throttles of its own would be a second copy of that logic. |
+
+## What a fetch costs
+
+Three profiles of the fleet's machines, at about 20,000 fetches a second each, put a fetch at 44 µs in the store. The scheduler's wake-ups came on top.
+
+| part | µs |
+| --- | ---: |
+| the call that submits the read | 15 |
+| the index | 5 |
+| the filters of about 20 runs | 3.5 |
+| decompressing | 3 |
+| channels | 3 |
+| the checksum, the rows, allocation and the rest | 14 |
+
+A C program on this virtual machine showed why the first is so large. A call costs about 19 µs, probably to tell the host, and each read in it 4 more. A nap or a wake-up costs 15 to 25.
+The first reader yielded so that others could share its call, but an idle core ran it again at once. So the cure is fewer calls and fewer wake-ups, and not a faster search.
+
+`BenchmarkFetch` starts 10,000 fetches a second, on three cores of a crowded machine whose disk others were using. Each figure is one run of 6 s, so only large differences count.
+
+| option | CPU µs a fetch |
+| --- | --- |
+| a goroutine for each, as before | 52, 52, 46, 45, 53, 51 |
+| that, holding reads back while earlier ones are under way ([patch](cold-reads-held.patch)) | 43, 49 |
+| that, holding them for 0.3 ms or until there are eight; for 0.7 ms or sixteen | 36, 36; 40, 44 |
+| coroutines on one thread, which is woken for each | 41, 42 |
+| that, napping between rounds of 0.2 ms; of 0.4 ms | 35, 30; 25, 31 |
+| **that, with rounds of 0.3 ms** (runs of 24 s) | 28, 29 |
+
+The loop (`disk/direct/loop_linux.go`) naps only above 3,300 fetches a second, and then adds about 0.3 ms to each read of the disk. A second loop starts when 32 jobs wait for the first.
+A search steps aside to a goroutine for all that may be slow: opening a file, loading an index, a read of over 64 KiB, an error, or Pebble.
+
+Two smaller changes were judged by profile. Keeping each group's first fence side by side, and searching the index once for a key, took the index from 3.2 µs to 2.1.
+Asking memory for all the filters' lines at once ([patch](cold-reads-filters.patch)) saved 0.6, and was dropped since it must repeat Pebble's hash.
+
+**The limit of 10 µs is missed.** Of about 26 that are left, 9 are the call, 2 the nap, and the rest is spread thin, mostly misses of the processor's cache. The call's share falls as the rate rises.
+
+## How often the cache misses
+
+`BenchmarkMisses` plays a fleet node's traffic on real arenas: three lanes, 75 MiB, 25,000 reads and as many writes a second. It gives 27,500 fetches a second, where the fleet had 27,000.
+It showed something that we had not looked for. The cache was divided equally among the lanes, and routed clients read only one lane's shards. So reads had a third of it.
+
+| misses a second: reads + writes, in thousands | shop | plain values | small sessions | large sessions, read often |
+| --- | --- | --- | --- | --- |
+| as before | 13.8 + 13.7 | 8.1 + 1.6 | 1.9 + 7.1 | not run |
+| clients spread over the lanes | 11.3 + 14.7 | 6.6 + 1.8 | 1.0 + 7.2 | 1.0 + 1.6 |
+| **lanes lend each other up to half of their memory** (`arena.Pool`) | 11.9 + 14.0 | 6.7 + 1.7 | 1.1 + 7.1 | 1.5 + 1.6 |
+| one arena for all, which is the bound for that | 11.1 + 14.6 | 6.1 + 1.8 | 0.9 + 7.2 | 1.0 + 1.6 |
+| one arena, and a key of over 512 bytes is cached only at its second miss ([patch](cold-reads-admission.patch)) | 10.8 + 14.3 | 5.8 + 1.8 | 1.0 + 7.2 | 1.6 + 1.6 |
+| that, and credit by size | 10.4 + 13.8 | 6.1 + 1.8 | 0.9 + 6.9 | 1.7 + 1.6 |
+| one arena, and a write earns no credit | 11.1 + 15.0 | 6.1 + 1.9 | 0.7 + 7.4 | not run |
+
+Lending gains as much as [spreading the clients](spread-clients.patch), without sending writes and recent tokens by way of a follower. It also serves a hot shard, and reads that other nodes forward.
+
+**A wrong guess** was that keys which are read once, or only written, push out the popular ones. They do, but cleverer admission saves 2 to 6% of the misses, and costs large sessions a quarter more.
+With so flat a tail, most misses are of keys that no cache of this size would keep.
