@@ -19,7 +19,7 @@ import (
 const (
 	// period is how often a napping loop starts a round. It naps if more than one job came in each, over the last paceWindow.
 	period, paceWindow = 300 * time.Microsecond, 8 * time.Millisecond
-	// A job goes to the next loop if so many wait to start in this one.
+	// A job goes to the next loop if so many wait to start in this one, as when its thread has lost its processor.
 	spillAt = 32
 	// coresPerLoop leaves room for a core to make about 15,000 searches a second.
 	coresPerLoop = 4
@@ -27,7 +27,7 @@ const (
 
 // loops are made as they are first needed, and last as long as the process. One that the kernel has refused is nil.
 var loops = func() (each []func() *loop) {
-	for range (cores + coresPerLoop - 1) / coresPerLoop {
+	for range max(2, cores/coresPerLoop) {
 		each = append(each, sync.OnceValue(startLoop))
 	}
 	return each
