@@ -73,6 +73,25 @@ and a follower that had just made one refused the loans. In such a simulated run
 
 Asking for rows would waste nothing, but the answer comes a round trip later, when the leader has often applied the write and no longer has the old row.
 
+## What it gained at full load
+
+Nine nodes ran on a quiet 32-core machine, with 150,000 items and as many users, and `cache_mib = 16`. The two builds alternated, three times each, for 9 s of each mix.
+**The rates were a mistake:** the nodes share one disk there, which gave out with only 11 cores busy. So these show an overloaded disk, and not the saving of CPU. No answer was wrong.
+
+| | without loans | with loans |
+| --- | --- | --- |
+| `shop` at 200,000: failed, % | 57, 66, 63 | 59, 55, 56 |
+| requests for each CPU-second | 8,328, 6,335, 6,779 | 8,076, 8,761, 8,340 |
+| then mostly writes at 80,000: failed, % | 77, 76, 82 | 81, 82, 72 |
+| requests for each CPU-second | 1,083, 1,141, 923 | 967, 984, 1,302 |
+
+So **once a disk is saturated by writes, loans gain nothing.** Only a third of the keys that were needed were borrowed in the second mix. Probably the leader's fetches then end after the writes are due,
+and the backlog is too long to be foreseen, so that every member fetches for itself. We did not count by cause there.
+
+[A patch](loans-late.patch) has a follower fetch late keys only four at a time, and drop a queued fetch when its loan comes. With 30 ms added to each read, on three crowded cores, it cut those fetches
+from 365 a second to 135. But all fetches were no fewer, and 2.5% of requests failed, against 0.4% without the patch and none without loans, in one run each. With 50 ms all three builds
+stalled alike, since a log waits only 40 ms for a silent disk. The patch needs a trial on machines whose disks are really full, and was left out.
+
 ## How it is checked
 
 In every simulated run, each key that is borrowed is compared with the borrower's own disk, byte for byte. A test of tables has three members with tiny caches apply one random log at their own paces,
@@ -87,6 +106,7 @@ On ten seeds the cores read at most 104 keys, against 408 before loans and 456 w
 
 ## What is left
 
+- A follower's late fetch starts only when the write is due. On a disk whose reads take nearly 40 ms, it is then likelier to give up and read the key in the core.
 - Each region still reads the row once.
 - Where a write is revealed sooner than the leader's disk answers, the followers fetch it too.
 - Nothing is lent for a backlog that is too long to be foreseen, or during a fold. So the slow parts of a heal gain nothing.
