@@ -37,7 +37,9 @@ Two disks are enough for a region whose own machines the map leaves in place.
 All that such a node hears is then as if it alone had been put on an old snapshot, or had been away, before a power cut. If all of a shard's successors return, they hear only each other, and every input is as after a power cut just after the removal.
 To tell these apart takes hearing removed machines, or an operator at every such power cut.
 
-Two disks are also believed if their map has removed only a minority of a shard's machines, or if their two logs bear out a map that has drained some. No test shows those two.
+Two disks are also believed if their map has removed only a minority of a shard's machines, or if their two logs bear out a map that has drained some.
+`TestAMapThatTwoDisksBringBackLosesNothing` plays eight such scenes, in which a machine that the map has drained or removed has the last copy of a write, and is running or off. None lost it, or gave an older value in its region.
+The shard waits for that machine, and `status` names it. If it was removed, an operator must add it again. Eight scenes are no proof, and none has a strong write.
 
 One disk was still enough if its map had [only drained the machines](L1t-drained-and-silent.md), or had [removed only one](L1u-one-holder-removed.md). Both are now mended, and the second has widened what it means to abandon a machine: point 1 above has the first form.
 

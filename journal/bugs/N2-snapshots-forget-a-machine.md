@@ -12,4 +12,4 @@ If it has a later map, the node takes that as it would at a start. The machine t
 **Cost.** After a power cut of two regions, a machine that is configured, has not been added and is switched off holds up every strong log. `status` names it, and a strike or `trust-disks` ends the wait.
 If the configuration goes back with the disks, nothing names the machine. Only the write's token is then [refused](R2-token-of-a-lost-write.md).
 
-**Test.** `TestSnapshotsFromBeforeAMachineWasAddedWaitForIt`, with the mutant `unlisted-machine`.
+**Test.** `TestSnapshotsFromBeforeAMachineWasAddedWaitForIt`, with the mutant `unlisted-machine`. `TestSnapshotsFromBeforeAMachineWasConfiguredWaitForIt` shows what stays, and is marked as a limit.

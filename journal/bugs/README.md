@@ -171,6 +171,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [X10: Writes that a PERSIST had kept went at a later write](X10-returned-writes-went-again.md)
 - [X11: A strong field that races a removal can lose its TTL](X11-strong-field-that-raced-twice.md)
 - [X12: A purge took the TTL off a field, though that TTL was not lost](X12-purge-took-a-fields-ttl.md)
+- [N5: A watched transaction overwrites a weaker SET that overtook it](N5-watch-overtaken.md)
 - [N7: Expired increments go on counting](N7-expired-increments-count.md)
 - [N8a: An addition to a restored key gives all of its parts the longest lifetime](N8a-restored-parts-join.md)
 - [X1: A restarted region expired keys that had been extended while it was down](X1-restarted-region-expired-keys.md)
