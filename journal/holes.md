@@ -46,7 +46,7 @@ To replay the stream record by record was weighed again. It needs a second copy 
 - **A token that is joined with a later one** keeps its missing time only at a node that holds every shard, or has already asked the others. Elsewhere the later one hides the hole.
 - **A token from clocks that were fast** by more than the outage lies beyond the hole.
 - **While another shard has stopped,** the token is served after half a second. That shard may have its write.
-- **Disks that return one at a time,** or beside a disk from the later history, join that history, and are only set aside.
+- **Disks that return beside one from the later history** [stay out](bugs/R20-writes-that-stay-out.md) until that has gone. If an operator strikes before then, they join it, and are only set aside.
 - **An increment with an id stays out** if the disks return after the ids' window, and the region has added to that cell since. Nothing can then show that it was not repeated. To keep the ids of that one window for longer would mend it.
 - **A lost extension of a TTL** does not bring back a key that has expired meanwhile. Its tombstones are gone, so that looks like a `DEL`.
 - **A lost `SET` returns** if a later `SET` and `DEL` of that key have been collected.

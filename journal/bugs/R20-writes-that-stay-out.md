@@ -1,6 +1,6 @@
 # R20: Some writes stay lost though their disks return
 
-**Open. Found by** a reading of the fix of [R1](R1-own-disks-return.md), and shown in the simulator. It has not been run on real processes.
+**Open in part. Found by** a reading of the fix of [R1](R1-own-disks-return.md), and shown in the simulator.
 
 **How it shows.** A region goes on from snapshots that lack some of its writes, and then gets its own disks back. Nobody has given those writes up, but three kinds stay out.
 
@@ -10,6 +10,24 @@
 | An increment with an id, if the disks return after the ids' window and the region has added to that cell since | Nothing can then show that it was not repeated. |
 | An extension of a TTL, if the key has expired meanwhile | The key's tombstones are gone, so that looks like a `DEL`. |
 
-**Why it is open.** No fix was built. To keep the ids of that one window for longer would mend the second.
+**Fix, of the first.** A member's answer says whether its log has a hole that nobody has settled. A disk that has entries which that history dropped then stays out of it, if its machine has voted there on another disk.
+It does not join, and is not present in a recovery. `status` asks for the other disks, and once all are back the log recovers on them, and redoes their writes. A strike ends the wait, and gives the writes up.
+On real processes all 24 writes came back, with each machine off for a moment, and for 20 s. Holes exist only from version 6.
 
-**Tests.** `TestWritesComeBackWithDisksThatDoNotAllReturnTogether`, `TestAnIncrementWithAnIDComesBackAfterItsWindow` and `TestAnExtensionThatComesBackRevivesItsKey`, which are expected to fail.
+| what failed | why |
+| --- | --- |
+| Keep out every disk that has dropped entries | Over a dozen scripts failed, in most of which an operator had accepted the loss. |
+| Go by the entries that the disk knows to be committed | It knows only those in its checkpoint, which may be no later than the snapshot. The end of its log is used instead. A machine that was merely absent may have a longer log too, so it must also have had another life there. |
+| Only keep it from joining | If each machine is off for 15 s, the first one's vote is made vacant. The survivor then recovers with it while the second is off. |
+
+**Cost.** While one such disk stays out, the region's logs have two members, so a further fault stops them until an operator acts. An answer has up to two more bytes.
+
+**What stays.**
+
+- A strike beside a later disk gives the writes up. To bring them back there, the returning member would have to send its stream and keys into the later log, and every shard would have to begin its redo together. That was not built.
+- A member with no leader knows of the hole only from its checkpoint. So a disk that returns in a power cut, within about 10 s of the first recovery, can still be taken in.
+- To keep the ids of that one window for longer would mend the second kind. But every power cut opens a hole, which stays open, so each would keep 20 minutes of ids for good. That was not built.
+- The third has the cause of [R21](R21-lost-set-returns-over-a-del.md). To revive the key regardless would undo a logout.
+
+**Tests.** `sim/redo_one_by_one_test.go`, and the mutants that start with `owed-`.
+`TestWritesComeBackWithDisksThatReturnBesideALaterOne`, `TestAnIncrementWithAnIDComesBackAfterItsWindow` and `TestAnExtensionThatComesBackRevivesItsKey` are expected to fail.

@@ -50,6 +50,28 @@ func (g *Group) mayHaveBeenHeard(theirs recovery.History) bool {
 	return rebooted && g.log.Promised() >= theirs.UncleanTerm() && !slices.Contains(theirs.Struck, g.self)
 }
 
+// keepsOwedWrites reports whether this disk must stay out of another member's history, which went on without some of its
+// entries though nobody had given those up. They come back only if the log recovers on such disks (regional/redo.go).
+// Were it to join, an operator who puts a region's disks back one at a time would overwrite each in turn.
+func (g *Group) keepsOwedWrites(a recovery.Answer) bool {
+	if !a.Owes || a.Running.Lists(g.member.id) || g.damaged() || g.diskGivenUp(g.self) {
+		return false
+	}
+	own := g.loggedHistory()
+	dropped, _ := a.History.Dropped(own, g.log.Last())
+	// A machine that was only absent may have entries that were never committed. This one has voted there, on another disk.
+	life := recovery.VoterOn(a.History.Lives, g.self)
+	swapped := life != 0 && life != recovery.VoterOn(own.Lives, g.self) && g.log.Promised() < a.History.UncleanTerm()
+	return dropped && swapped && !slices.Contains(a.History.Struck, g.self)
+}
+
+// StaysOut reports whether keepsOwedWrites holds for any member that is alive.
+func (g *Group) StaysOut() bool {
+	return g.member.raft == nil && slices.ContainsFunc(g.config.Roster, func(machine topology.NodeID) bool {
+		return g.Peers.Alive(machine) && g.keepsOwedWrites(g.member.rejoin.answers[machine])
+	})
+}
+
 // mayFollow is mayGiveUpLog for another member's answer.
 //
 // A history from before version.Fourth has no splices, and a disk records only its latest promise.
@@ -59,6 +81,10 @@ func (g *Group) mayFollow(from topology.NodeID, a recovery.Answer) bool {
 	c, uncleanTerm := &g.member.rejoin.comparison, a.History.UncleanTerm()
 	if !a.Leads && !a.Running.Lists(g.member.id) {
 		return false // it has no log to offer yet
+	}
+	if g.keepsOwedWrites(a) {
+		g.proof.forfeit() // another disk has voted in its place, so it must not make a quorum of the earlier history
+		return false
 	}
 	if !g.mayHaveOnlyCopy(a.History) || !g.mayHaveBeenHeard(a.History) {
 		return g.mayGiveUpLog(a.History)

@@ -166,6 +166,8 @@ type Config struct {
 	SeenUncleanTerm func() uint64
 	// Backlog, if not nil, returns how many of the machine's bytes are kept only until others have them.
 	Backlog func() uint64
+	// Owes, if not nil, returns what recovery.Answer has under that name.
+	Owes func() bool
 	// VotesInStrongLog says whether a machine has a vote in the shard's strong log. It is nil for that log itself.
 	VotesInStrongLog func(topology.NodeID) bool
 	// Spares, if not nil, says whether a leaver should keep its vote for now, although this member could take it.

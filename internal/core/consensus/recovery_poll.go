@@ -24,7 +24,7 @@ func (r *recoverer) poll() recovery.Poll {
 		hosting := recovery.Hosting{Machine: machine, Host: answer.Host}
 		poll.Members = append(poll.Members, &recovery.Member{
 			Machine:  machine,
-			Present:  answered && r.Peers.Alive(machine) && answer.MapVersion == r.config.Version && !answer.Damaged,
+			Present:  answered && r.Peers.Alive(machine) && answer.MapVersion == r.config.Version && !answer.Damaged && !answer.StaysOut,
 			Answer:   answer,
 			Degraded: r.Peers.Health(machine) == peers.Unwell || answer.Copying,
 			Hung:     r.Peers.Hung(machine),
@@ -68,11 +68,22 @@ func (r *recoverer) struckByAnyMember(machine topology.NodeID) bool {
 	})
 }
 
+func (r *recoverer) staysOut(machine topology.NodeID) bool {
+	if machine == r.self {
+		return r.member.answer().StaysOut
+	}
+	return r.Peers.Alive(machine) && r.member.answers()[machine].StaysOut
+}
+
 // describeWait tells an operator what a group that has no leader waits for, and which orders would end that.
 func (r *recoverer) describeWait(report *status.Group, decision recovery.Decision, cluster *topology.Map) {
 	if unlisted := r.census.awaitedUnlisted(); decision.MayLose() && len(unlisted) > 0 {
 		report.WaitingFor, report.Outsiders, report.Trustable = unlisted, unlisted, decision.Doubt.Trustable()
 		return
+	}
+	if decision.Action == recovery.AwaitMachines && slices.ContainsFunc(decision.Absent, r.staysOut) {
+		// It is running, and waits for the disks that the others had beside it.
+		decision = recovery.Decision{Action: recovery.AwaitMachines, Absent: r.config.Roster, LostDisks: true}
 	}
 	if decision.MayLose() && r.census.complete() {
 		decision = r.census.among(decision)

@@ -106,6 +106,8 @@ func (g *Group) answer() recovery.Answer {
 	if g.config.SeenUncleanTerm != nil {
 		a.SeenUncleanTerm = g.config.SeenUncleanTerm()
 	}
+	a.Owes = (a.Leads || !a.Led) && g.config.Owes != nil && g.config.Owes()
+	a.StaysOut = g.StaysOut()
 	a.RivalAt = g.proof.rivalAt()
 	a.PromisedTo, a.UnlistedThrough = g.proof.promisedTo(), g.proof.memento.unlistedThrough
 	a.Filled = g.filled()

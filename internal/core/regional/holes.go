@@ -155,6 +155,13 @@ func (l *Lineage) silences(epoch hlc.Timestamp) (all, holes Silences) {
 // Holes returns those that the streams have now. The result is never changed.
 func (r *repair) Holes() *Holes { return r.indexOfHoles().holes }
 
+// Owes reports whether the region's stream has a hole whose writes would be redone, if their disks returned.
+func (r *repair) Owes() bool {
+	lineage := r.streams.lineages[r.region]
+	_, holes := lineage.silences(r.streams.positions[r.region].Epoch)
+	return len(holes) > 0 && !lineage.Redoing()
+}
+
 // Era returns the latest that this copy has been in, or is known to have outlasted.
 func (r *repair) Era() command.Era { return max(r.indexOfHoles().era, r.outlasted) }
 

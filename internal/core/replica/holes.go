@@ -219,10 +219,11 @@ func (w *holeWatch) receive(from topology.NodeID, kind byte, shard uint64, close
 	return nil
 }
 
-// MissingWrites names the regions of which a token has shown a write to be missing, while its hole is not settled or being redone.
+// MissingWrites names the regions of which a token, or this replica's disk, has shown a write to be missing, while its hole is not settled or being redone.
 func (r *Replica) MissingWrites() (regions []string) {
 	for origin, holes := range r.regional.Holes() {
-		if _, found := holes.Around(r.holes.missing[origin]); found && !r.regional.Lineage(hlc.Region(origin)).Redoing() {
+		_, named := holes.Around(r.holes.missing[origin])
+		if named && !r.regional.Lineage(hlc.Region(origin)).Redoing() || hlc.Region(origin) == r.region && r.regionalLog.StaysOut() {
 			regions = append(regions, r.Cluster.Regions[origin])
 		}
 	}

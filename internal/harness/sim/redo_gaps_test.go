@@ -10,42 +10,23 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
-func TestWritesComeBackWithDisksThatDoNotAllReturnTogether(t *testing.T) {
+// Status asks for the earlier disks, and the operator strikes those without first emptying the third machine.
+func TestWritesComeBackWithDisksThatReturnBesideALaterOne(t *testing.T) {
 	t.Parallel()
-	for name, giveBack := range map[string]func(scene, diskSupply){
-		"one at a time": func(s scene, own diskSupply) {
-			for _, machine := range s.in(us) {
-				machine.ReplaceDisk(own(machine))
-				machine.Start()
-				s.Sleep(10 * time.Second)
+	known.Bug(t, "R20", `GET cart still gives "old"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		own := s.loseACart()
+		s.restartOn(us, func(machine *world.Machine) world.Image {
+			if machine == s.in(us)[0] {
+				return machine.Backup()
 			}
-		},
-		"beside a later disk": func(s scene, own diskSupply) {
-			s.restartOn(us, func(machine *world.Machine) world.Image {
-				if machine == s.in(us)[0] {
-					return machine.Backup()
-				}
-				return own(machine)
-			})
-			s.Sleep(10 * time.Second)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			known.Bug(t, "R20", `GET cart still gives "old"`)
-			stageWith(t, 1, fullSize, func(s scene) {
-				s.visit(us).gets(causal, "SET cart old", "OK")
-				own := s.goOnFromSnapshots(func() { s.visit(us).gets(causal, "SET cart new", "OK") })
-				s.Sleep(time.Second)
-				giveBack(s, own)
-				if awaited := s.awaitedDisks(); len(awaited) > 0 {
-					s.strikeEarlierDisks(awaited...)
-				}
-				s.awaitRedo()
-				s.settlesOn("GET cart", "new")
-			})
+			return own(machine)
 		})
-	}
+		s.Sleep(10 * time.Second)
+		s.strikeEarlierDisks(s.awaitedDisks()...)
+		s.awaitRedo()
+		s.settlesOn("GET cart", "new")
+	})
 }
 
 func TestAnIncrementWithAnIDComesBackAfterItsWindow(t *testing.T) {

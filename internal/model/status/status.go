@@ -88,7 +88,7 @@ type Replica struct {
 	Resweeping bool `json:"resweeping,omitempty"`
 	// Lacks names the regions whose later writes this one shows in other shards, and cannot get in this one. Tokens that may name them are refused.
 	Lacks []string `json:"lacks,omitempty"`
-	// MissingWrites names the regions that have lost a write which a client's token names, and that no operator has given up.
+	// MissingWrites names the regions that have lost a write which a client's token names or this replica's disk may have, and that no operator has given up.
 	MissingWrites []string `json:"missing_writes,omitempty"`
 	// Released names the regions for whose writes to this shard an operator has said not to wait, until they have come as far as that word.
 	Released []string `json:"released,omitempty"`

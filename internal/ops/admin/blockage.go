@@ -195,7 +195,7 @@ func (b Blockage) lostDisksProblem() Problem {
 	remedies = append(remedies, fmt.Sprintf("If they are gone, run `tidemark strike %s`. That gives up the writes that only they hold, for good. "+
 		"If clones have taken the place of these machines, first power the earlier hosts off.", strings.Join(b.WaitingFor, " ")))
 	if b.Region != "" {
-		remedies = append(remedies, "Run that too if you have just put the right disks back, after "+b.Region+" had gone on from snapshots by itself. "+
+		remedies = append(remedies, "Run that too if you have just put the right disks back, on all these machines, after "+b.Region+" had gone on from snapshots by itself. "+
 			"The earlier disks are then the snapshots, and from version 6 the writes that only the present ones hold come back.")
 	}
 	return Problem{what, strings.Join(remedies, "\n")}

@@ -83,6 +83,9 @@ type Answer struct {
 	Check Check
 	// MustWrite means that the member's proof outlasts a reboot, so that it can promise nothing while its disk has hung.
 	MustWrite bool
+	// Owes means that an unclean recovery in the member's log may have lost writes that nobody has given up. A follower leaves that
+	// to its leader. StaysOut means that the member may have writes which another owes. Such a member is not present in a poll.
+	Owes, StaysOut bool
 }
 
 // Votes reports whether the member runs Raft as a voter.
@@ -140,13 +143,17 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Uint(a.UnlistedThrough)
 	a.Register.Encode(w)
 	w.Bool(a.Registers)
-	if a.Check.isZero() && !a.MustWrite {
+	if a.Check.isZero() && !a.MustWrite && !a.Owes && !a.StaysOut {
 		a.Strikes.encode(w)
 		return
 	}
 	topology.EncodeIDs(w, a.Strikes)
 	a.Check.encode(w)
 	w.Bool(a.MustWrite)
+	if a.Owes || a.StaysOut {
+		w.Bool(a.Owes)
+		w.Bool(a.StaysOut)
+	}
 }
 
 // DecodeAnswer reads what Encode wrote.
@@ -160,5 +167,6 @@ func DecodeAnswer(r *wire.Reader) Answer {
 		Life: r.Fixed(), Host: HostID(r.Fixed()), History: DecodeHistory(r), SeenUncleanTerm: r.Uint(),
 		PromisedWith: DecodeIDs(r), RivalAt: r.Uint(), PromisedTo: DecodeIDs(r), UnlistedThrough: r.Uint(),
 		Register: DecodeRegister(r), Registers: r.Bool(), Strikes: decodeStrikes(r), Check: decodeCheck(r), MustWrite: r.More() && r.Bool(),
+		Owes: r.More() && r.Bool(), StaysOut: r.More() && r.Bool(),
 	}
 }
