@@ -69,7 +69,9 @@ func (s scene) twoDisksBringAMapBack(leaving int, removed, silent bool) {
 		s.visitAt(machine).gets(causal, "GET "+key, "11", "NOQUORUM")
 	}
 	if removed { // The map has been believed, so the machines must be added again.
-		namesKeeper := func(g status.Group) bool { return slices.Contains(slices.Concat(g.WaitingFor, g.Unrelated), keeper.Name) }
+		namesKeeper := func(g status.Group) bool {
+			return slices.Contains(slices.Concat(g.WaitingFor, g.Unrelated), keeper.Name)
+		}
 		s.expect(s.reports(namesKeeper), "status does not name %v", keeper)
 		keeper.Start()
 		s.Sleep(5 * time.Second)
