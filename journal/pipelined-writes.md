@@ -57,7 +57,7 @@ With random keys, a pipeline of `SET`s still did a fifth of what Valkey does. Tw
   the writes at planned stamps, and to acknowledge only those that kept theirs. That check needs no new command in any log.
 - **One leader need never be late.** If a lane leads all the shards, it knows every command that is ahead in their logs, and proposes to all in one round.
 
-`internal/core/replica/braid.go` has the argument. `TIDEMARK_BRAIDS=1` on every node turns it on.
+Version 5 had them behind `TIDEMARK_BRAIDS=1`. They have [since been taken out](#why-the-aim-is-still-missed). [The patch](braids.patch) puts them back, and its `replica/braid.go` has the argument.
 
 | option | outcome |
 | --- | --- |
@@ -88,7 +88,7 @@ A later run, on 8c80af61, was slower both ways: 14,500 without braids, and 47,60
 The aim of 200,000 is missed. The leader's one lane is full, at about 11 µs a write: 42% applies writes, 17% plans them, which is mostly the first cache
 miss on each key, and the rest is logs, streams and frames.
 
-**Braids stay off.** A tester's 147,000 braided writes under faults kept their order. But every machine with four cores or more has several lanes, where a braid ends at
+**Braids stayed off.** A tester's 147,000 braided writes under faults kept their order. But every machine with four cores or more has several lanes, where a braid ends at
 every second key or sooner, while all bare reads would pay by waiting out elections.
 
 ## A strong request, and those behind it
@@ -120,7 +120,8 @@ With no pipeline it did 22,200, at a median of 1.9 ms, so that is what a sync co
 A connection therefore needs a sync at each change of shard, and 50 connections with 1.2 writes to a sync of 1.9 ms make 31,000 a second.
 
 **Braids do not escape that.** They keep the order of acknowledged writes only. In the simulator, a follower missed one frame, the leader proposed a braid of two writes, and was killed. The second write stayed and the first
-was gone, in both seeds. Without braids a pipeline that a crash cuts off leaves a prefix. So braids were not extended to several lanes, and stay off.
+was gone, in both seeds. Without braids a pipeline that a crash cuts off leaves a prefix. So braids were not extended to several lanes, and were taken out.
+A strand was an ordinary chain in its log, so old logs replay as before. A cluster that had turned them on should turn them off before its upgrade, since a node without them does not wait for the leader in a bare read.
 
 | design, on paper | why not |
 | --- | --- |

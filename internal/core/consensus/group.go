@@ -93,8 +93,8 @@ type Host struct {
 	LogLost bool
 	// AtLeisure, unless nil, reports whether the lane has so little to do that a frame which waited would gather nothing more.
 	AtLeisure func() bool
-	// Braids and InSyncSets are as in node.Limits.
-	Braids, InSyncSets bool
+	// InSyncSets is as in node.Limits.
+	InSyncSets bool
 	// Retiring means that the process is about to stop, and waits to lead nothing.
 	Retiring bool
 	// Struck holds the silent machines that an operator has given up on, and PoweredOff those of them that are said not to be running.

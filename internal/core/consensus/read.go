@@ -9,7 +9,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // reads serves linearizable reads from the nearest majority, with no leader and no clock.
@@ -78,9 +77,6 @@ func (g *Group) nearest(count int) []topology.NodeID {
 		if id == g.self || g.voterOn(id) == 0 || g.Peers.Health(id) == peers.Unwell {
 			return time.Hour
 		}
-		if id == g.member.leader && g.readsNeedLeader() {
-			return -1
-		}
 		return g.Peers.RoundTrip(id) / (g.config.Heartbeat / 8)
 	}
 	members := slices.Clone(g.config.Roster)
@@ -138,21 +134,8 @@ func (g *Group) finishReads() {
 }
 
 func (g *Group) hasPassed(open *round) bool {
-	m := g.member
-	if g.readsNeedLeader() && (g.applied.Term != m.term || m.leader == topology.Nobody || !open.passed(m.leaderID, g.applied)) {
-		return false
-	}
 	return g.majorityOfVoters(func(id uint64) bool { return open.passed(id, g.applied) })
 }
-
-// readsNeedLeader reports whether a read must also include all that had been proposed when it began, if that ever commits.
-// Such an entry is of an earlier term than the reader has applied, or the leader of that term has it.
-func (g *Group) readsNeedLeader() bool {
-	return g.config.Address.Channel == peers.RegionalLog && g.Braiding()
-}
-
-// Braiding reports whether leaders may propose braids, which make a later write show before an earlier one has committed.
-func (h *Host) Braiding() bool { return h.Braids && h.Peers.Version() >= version.Fifth }
 
 // passed reports whether applied is beyond every committed entry that a voter held when asked.
 func (r *round) passed(voter uint64, applied raftlog.Point) bool {

@@ -110,11 +110,6 @@ type Limits struct {
 	SpreadLeaders      bool          // even where topology.Map.SharesLeader, so that three nodes meet what larger regions do
 	TombstoneGrace     time.Duration // extra time for which a deletion is kept once every region has it
 
-	// Braids lets a pipeline's writes to different shards share a commit, which makes it several times as fast where one lane leads them.
-	// It is off because a leader's crash can then keep a later write and lose an earlier one, which was never acknowledged. Also, a node with
-	// several lanes gains little, while its bare reads wait out an election. Turn it on where nodes have one lane and take long pipelines
-	// of bare writes, whose clients repeat all that was not acknowledged. It must be the same on all of a region's nodes. See journal/pipelined-writes.md.
-	Braids bool
 	// InSyncSets lets a shard's last machine in a region go on when the other two die together, so that the region's other shards keep
 	// their checkouts. It acts only in regions of five machines or more, where a follower that stalls then delays writes.
 	// It is off because a busy fleet excuses members too often. Turn it on once that is settled.
@@ -173,7 +168,6 @@ type Node struct {
 	leftovers []*leftover
 	disks     [2]*watchedStore
 	pacer     pacer
-	braider   replica.Braider
 
 	inProgress   int
 	inOtherLanes int

@@ -42,9 +42,6 @@ type pacer struct {
 	logs [2][]*consensus.Group // by channel
 	gate gate
 	load load
-	// braidsWait reports whether any need a round, and braid starts one with them.
-	braidsWait func() bool
-	braid      func(propose func())
 
 	beganAt  time.Duration // when the latest regional round did
 	strongAt time.Duration // when the next strong round may
@@ -94,7 +91,7 @@ func (p *pacer) tempo() tempo {
 // pause returns how long after the latest regional round the next should begin, if there is need of one.
 func (p *pacer) pause() (pause time.Duration, wanted bool) {
 	logs := p.logs[peers.RegionalLog]
-	if p.braidsWait() || slices.ContainsFunc(logs, (*consensus.Group).Hurried) {
+	if slices.ContainsFunc(logs, (*consensus.Group).Hurried) {
 		if !p.load.crowded && slices.ContainsFunc(logs, (*consensus.Group).Pressed) {
 			return pressedPace, true
 		}
@@ -155,7 +152,7 @@ func (p *pacer) dispatch(now time.Duration) (started bool) {
 		started = true
 		p.beganAt = now
 		p.awaitLeaders()
-		p.braid(func() { p.propose(peers.RegionalLog) })
+		p.propose(peers.RegionalLog)
 		p.dispatchLogs(peers.RegionalLog)
 	}
 	if now >= p.strongAt && p.strongWanted() {

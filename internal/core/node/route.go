@@ -183,7 +183,7 @@ func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *com
 	if held != nil && n.awaitsTime(c, held) {
 		return errCountingOutage
 	}
-	if held == nil || !(n.keepsForBraid(c, held) || held.Serve(c)) {
+	if held == nil || !held.Serve(c) {
 		return errNoReplica
 	}
 	return nil
@@ -253,10 +253,6 @@ func (n *Node) route(c *replica.Call, shard topology.ShardID, declined topology.
 	}
 	if n.Replica(shard) != nil && n.ageUnknown(c, shard, n.self) {
 		c.Fail(errAgeUnknown)
-		return
-	}
-	if leader := n.leaderForBraid(c, shard, declined); leader != topology.Nobody {
-		n.forward(c, shard, leader)
 		return
 	}
 	reason := n.serveHere(c, shard)

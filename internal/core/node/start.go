@@ -124,7 +124,6 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 			Mementos: all.mementos, SaveMemento: all.saveMemento, LogLost: config.LogLost, LocalDisk: config.LocalDisk,
 			LiftStrike: n.liftStrike, CopyStores: n.copyStores, AskRemoved: n.askRemoved,
 			LogBytes: limits.LogBytes, ChunkBytes: limits.ChunkBytes, CheckpointInterval: limits.CheckpointInterval,
-			Braids:       limits.Braids,
 			InSyncSets:   limits.InSyncSets,
 			ArchiveBytes: limits.ArchiveBytes, DownloadsAtOnce: limits.DownloadsAtOnce,
 		},
@@ -138,7 +137,6 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 	if config.Unlisted != nil {
 		n.Unlisted = unlistedInLane{config.Unlisted, n}
 	}
-	n.setUpBraids()
 	n.Crowded = func() bool { return n.load() > n.limits.Requests/2 }
 	n.Foreseen = n.Cache.Foreseen
 	n.forwarder = newForwarder(len(own.Map.Shards))

@@ -32,9 +32,6 @@ type chain struct {
 // first. Outcome returns the first's.
 func (m *Machine) LinkOutcomes() []Outcome { return m.chain.taken[min(1, len(m.chain.taken)):] }
 
-// ChainOutcomes is LinkOutcomes with the first write's, if that was taken.
-func (m *Machine) ChainOutcomes() []Outcome { return m.chain.taken }
-
 func (m *Machine) applyChain(writes []byte) (err error) {
 	m.chain.taken = m.chain.taken[:0]
 	for r := wire.NewReader(writes); r.More(); {

@@ -1,8 +1,6 @@
 package regional
 
 import (
-	"time"
-
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -10,7 +8,6 @@ import (
 
 // An Outlook says what a machine's streams would hold if it applied some more entries, without applying them.
 // A log that has no leader cannot know which of its last entries are committed, and yet must be compared with other regions' streams.
-// A leader that plans a braid (replica/braid.go) must know what is ahead of it in the log.
 //
 // Other regions' writes come with their stamps. Local ones get theirs only as they are applied, so for those it keeps an upper bound,
 // which follows the streams' clock to within a few microseconds for each command.
@@ -20,22 +17,9 @@ type Outlook struct {
 	// clock is no earlier than any local write's stamp.
 	clock, lease hlc.Timestamp
 	received     hlc.Vector
-	// abroad includes what the writes that show depend on in other regions, but for the frontiers of entries.
-	abroad hlc.Vector
-	// unusual means that a write which followed might have to wait, or be stamped later than it asks.
-	unusual bool
 
 	// Reused from one write to the next.
 	command command.Command
-}
-
-// OutlookSpan is how far ahead a deadline may be, and still come due before the commands on their way are applied.
-const OutlookSpan = time.Second
-
-// Foreseeable reports false for a write that brings stamps of its own, or after which expiry may soon take one.
-func Foreseeable(c *command.Command) bool {
-	brief := c.Lifetime.Ends() && c.Lifetime.Milliseconds < OutlookSpan.Milliseconds()
-	return !brief && c.Lifetime.Kind != command.Absolute && !c.Operation.ImportsCells()
 }
 
 // stampsInWrite allows for a write, and for the mark and the retraction of remnants that may come before it.
@@ -49,21 +33,8 @@ func (m *Machine) Outlook() *Outlook {
 	for _, origin := range m.region.Others() {
 		o.received[origin] = s.LastWrite(origin)
 	}
-	o.abroad = s.admitted.Join(s.written).Without(m.region)
-	_, anyGap := s.Gaps()
-	o.unusual = anyGap || s.Revealing() || m.spans.Folding() || m.repair.Copying() || m.repair.standIn.active
 	return o
 }
-
-// Past returns one that includes every write that would show. It reports false unless a small write could follow at once.
-func (o *Outlook) Past() (past hlc.Vector, usual bool) {
-	past = o.abroad
-	past[o.region] = max(o.clock, o.abroad.Latest())
-	return past, !o.unusual
-}
-
-// Reach allows for entries with clocks up to a time.
-func (o *Outlook) Reach(clock hlc.Timestamp) { o.stamp(clock, 0) }
 
 // Received returns the last write of each other region's that has come here.
 func (o *Outlook) Received() hlc.Vector { return o.received }
@@ -87,10 +58,8 @@ func (o *Outlook) Apply(encoded []byte) error {
 	kind := r.Byte()
 	switch kind {
 	case writeCommand:
-		above, dependencies, _ := decodeWrite(r, &o.command)
-		o.depend(dependencies)
+		above, _, _ := decodeWrite(r, &o.command)
 		o.stamp(above, stampsInWrite)
-		o.unusual = o.unusual || !Foreseeable(&o.command)
 	case chainCommand:
 		for r.More() {
 			_ = o.Apply(r.Blob())
@@ -100,27 +69,15 @@ func (o *Outlook) Apply(encoded []byte) error {
 		if kind == bundleCommand {
 			stamps += r.Count() // each key may be marked
 		}
-		o.depend(basis.Vector)
 		o.stamp(max(basis.Vector.Latest(), basis.StrongClock), stamps)
 	case coverCommand:
 		o.stamp(r.Stamp(), 1)
-		o.depend(r.Vector())
 	case lapseCommand, retractRemnantsCommand, reclaimCommand:
 		for r.Stamp(); r.More(); r.Blob() {
 			o.stamp(0, 1)
 		}
 	case receiveCommand:
 		o.receive(DecodeBatch(r))
-	case collectCommand:
-	default:
-		o.unusual = true
-		o.applyRare(kind, r)
-	}
-	return nil
-}
-
-func (o *Outlook) applyRare(kind byte, r *wire.Reader) {
-	switch kind {
 	case acrossGapsCommand:
 		r.Uint()
 		_ = o.Apply(r.Rest())
@@ -134,9 +91,8 @@ func (o *Outlook) applyRare(kind byte, r *wire.Reader) {
 	case redoCommand:
 		o.stamp(0, 1+r.Remaining()) // which is more than it has keys
 	}
+	return nil
 }
-
-func (o *Outlook) depend(past hlc.Vector) { o.abroad = o.abroad.Join(past.Without(o.region)) }
 
 func (o *Outlook) stamp(above hlc.Timestamp, count int) {
 	o.clock = max(o.clock, above) + hlc.Timestamp(count)

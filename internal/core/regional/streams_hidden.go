@@ -32,21 +32,6 @@ func (s *streams) hidesAny(frontier hlc.Vector) (hides bool) {
 	return hides
 }
 
-// AboutToChange returns the keys of the hidden writes that past would reveal, or false if there are many.
-func (s *streams) AboutToChange(past hlc.Vector) (keys map[string]bool, few bool) {
-	const mostExamined = 2048
-	keys = map[string]bool{}
-	examined := 0
-	for _, origin := range s.region.Others() {
-		s.eachHidden(origin, past, func(written []byte) bool {
-			keys[string(written)] = true
-			examined++
-			return examined <= mostExamined
-		})
-	}
-	return keys, examined <= mostExamined
-}
-
 // tooManyHidden is a past that would reveal more writes than hidesNoWriteTo examines, and so would any that includes it.
 // Behind a backlog, thousands of requests ask at every tick. This only saves them the reading.
 type tooManyHidden struct {

@@ -27,16 +27,11 @@ type pipeliner struct {
 	past                  command.Past
 	acknowledged, refused map[int]bool
 	next                  int
-	// braided, unless empty, lists shards among which it changes at almost every write.
-	braided []int
 }
 
 const writesPerShard = 5
 
 func (p *pipeliner) key(number int) string {
-	if len(p.braided) > 0 {
-		return p.keyIn(p.braided[(number+number/7)%len(p.braided)], strconv.Itoa(number))
-	}
 	return p.keyIn(number/writesPerShard%len(p.Map.Shards), strconv.Itoa(number))
 }
 

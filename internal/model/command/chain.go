@@ -15,10 +15,8 @@ import "github.com/quayside/tidemark/internal/model/wire"
 //     nothing and never will, so the connection sends them again, in order.
 //   - The connection starts nothing more until it has that response. If the outcome is in doubt, it is so for all.
 //
-// A chain ends where the shard changes, unless one lane leads both and makes a braid of it (replica/braid.go).
-// A write must not show until the one before it is sure of a stamp that is no greater. For two leaders to promise that
-// before a commit, one would have to stop closing time while it waited to hear from the other, and so hold up every
-// other client. See journal/pipelined-writes.md.
+// A chain ends where the shard changes. Two logs commit or lose their entries apart, so a crash could otherwise keep a
+// later write and lose an earlier one. See journal/pipelined-writes.md.
 
 // The bounds on a chain's links, which keep its command well within one entry's time.
 const (

@@ -248,7 +248,6 @@ func (h *host) live(ctx context.Context) error {
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
 		Sampler: h.sampler, Started: h.loop.origin, Slept: h.slept, Prefetch: h.prefetch, Reach: h.core.Reach, Load: h.core,
 		LooseWatches: h.core.Peers,
-		Braids:       braids(),
 		Reactors:     server.ReactorsFor(h.cores),
 		Now:          h.loop.date,
 		Quicker:      h.core.Peers.Quicker,
@@ -288,7 +287,6 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	fitting := h.measureDisk().mostBacklogBytes(shardsPerNode(cluster.Map, h.self), limits.BacklogBytes)
 	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, fitting)
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
-	limits.Braids = braids()
 	limits.InSyncSets = inSyncSets()
 	storedBytes := h.sizeRepairs(&limits)
 	setMemoryPolicy()

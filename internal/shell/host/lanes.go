@@ -30,11 +30,8 @@ const (
 	coresPerLane = 2
 )
 
-// braids is the switch for node.Limits.Braids, whose comment says what it gains, why it is off and when to turn it on.
-// See journal/pipelined-writes.md.
-func braids() bool { return os.Getenv("TIDEMARK_BRAIDS") == "1" }
-
-// inSyncSets is the switch for node.Limits.InSyncSets, whose comment says the same of it. See journal/in-sync-sets.md.
+// inSyncSets is the switch for node.Limits.InSyncSets, whose comment says what it gains, why it is off and when to turn it on.
+// See journal/in-sync-sets.md.
 func inSyncSets() bool { return os.Getenv(InSyncSetsVariable) == "1" }
 
 // lane runs one of the core's lanes, with a loop of its own.
