@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
@@ -30,6 +31,13 @@ func (h *host) openLog() (*logstore.Store, error) {
 		Complete: h.complete, Logger: h.Logger.With("store", logStore), FS: files,
 		Fail: func(err error) { h.fail(storeFailure{logStore, err}) },
 	})
+}
+
+// compressWhenAllowed waits until no earlier release, which could not read such a log, can be put on this folder any more.
+func (h *host) compressWhenAllowed() {
+	if h.committedTo(version.Sixth) {
+		h.log.Compress()
+	}
 }
 
 // convertLog moves logs out of Pebble, where versions 1 and 2 kept them. On a full disk it waits for room for the second

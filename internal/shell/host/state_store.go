@@ -38,6 +38,7 @@ func (h *host) openState() (*runs.Store, error) {
 		Layout: replica.Layout, Complete: h.complete, Logger: h.Logger.With("store", stateStore), FS: h.Surroundings.Files(),
 		CacheBytes: h.caches.blockBytes / 2, OpenFiles: max(leastOpenRuns, h.descriptors.stateFiles-pebbleFiles), Loss: loss,
 		Fail: func(err error) { h.fail(storeFailure{stateStore, err}) }, Garbage: h.eraser, LateCommits: h.log.LateCommits,
+		OwnersCacheBytes: h.caches.keyBytes,
 	})
 	if err == nil && loss != nil {
 		err = durable.Remove(h.damageNotePath())
@@ -50,9 +51,14 @@ const leastOpenRuns = 32
 
 // convertWhenAllowed waits until no earlier release, which could not read runs, can be put on this folder any more.
 func (h *host) convertWhenAllowed() {
-	if h.layout.Load().Gate.Active >= version.Fifth && h.keeper.SavedFloor() >= version.Fifth {
+	if h.committedTo(version.Fifth) {
 		h.state.Convert()
 	}
+}
+
+// committedTo reports whether a version is active, and the folder refuses the releases before it.
+func (h *host) committedTo(number version.Number) bool {
+	return h.layout.Load().Gate.Active >= number && h.keeper.SavedFloor() >= number
 }
 
 // mostDamagedTables is how many of the folders damaged-N may each be for one table. Damage that goes on costs the whole store.

@@ -63,6 +63,7 @@ func (h *host) watchDisk(ctx context.Context) {
 	var squeeze squeeze
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
 		h.convertWhenAllowed()
+		h.compressWhenAllowed()
 		usage := h.measureDisk()
 		full := usage.full(h.diskFull.Load())
 		squeezed, sheds := squeeze.tick(usage.roomy())

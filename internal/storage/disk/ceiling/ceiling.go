@@ -2,6 +2,7 @@
 package ceiling
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -30,6 +31,13 @@ type Ceiling struct {
 	dueAt       time.Time
 }
 
+// Yielded returns a least rate for merges that no reader is waiting for, of a store that is so many runs or sublevels behind.
+// It starts at a trickle, which the log does not notice, and within a few runs finds the pace that the writes need.
+func Yielded(behind int) (bytesPerSecond float64) {
+	const trickle, growth = 1 << 20, 1.5
+	return trickle * math.Pow(growth, float64(max(behind, 0)))
+}
+
 // SetLeast gives the bytes a second below which the ceiling does not fall. There is none until this has been called.
 // They must grow with the store's debt, so that even beside a log that is always late, merges get the whole disk before writes stop.
 func (c *Ceiling) SetLeast(bytesPerSecond float64) {
@@ -53,7 +61,7 @@ func (c *Ceiling) After(bytes int, start, now time.Time) time.Duration {
 		case late != c.lateBefore:
 			c.rate *= fall
 		case c.binds:
-			c.rate *= rise
+			c.rate *= math.Pow(rise, float64(passed/interval)) // a slow merge rests for several
 		}
 		c.lateBefore, c.binds, c.adjustedAt = late, false, now
 	}

@@ -12,9 +12,6 @@ import (
 // mostCommitBytes ends a commit, so that a long queue is acknowledged in steps. A single batch is never split.
 const mostCommitBytes = 4 << 20
 
-// lateAfter is many times what a commit takes on a disk with time to spare, and far short of what fails a request.
-const lateAfter = 20 * time.Millisecond
-
 type write struct {
 	batch *disk.Batch
 	done  func()
@@ -82,6 +79,8 @@ type committer struct {
 	newest   *segment  // the last of the ring, if there is one
 	appender *appender // for newest, once it has been written to
 
+	punctuality punctuality
+
 	// These are kept only for their memory.
 	writes           []write
 	callbacks        []func()
@@ -111,10 +110,11 @@ func (c *committer) run() {
 		if len(c.payload) > commitHeaderBytes {
 			c.commit()
 			c.commits.Add(1)
-			c.commitTime.Add(int64(time.Since(began)))
-		}
-		if time.Since(began) > lateAfter {
-			c.late.Add(1)
+			took := time.Since(began)
+			c.commitTime.Add(int64(took))
+			if c.punctuality.late(took) {
+				c.late.Add(1)
+			}
 		}
 		c.committing.Store(false)
 		c.acknowledge()
@@ -156,10 +156,14 @@ func (c *committer) closeAppender() {
 
 // encode puts moved rows first, so that any other change to them in the same commit prevails.
 func (c *committer) encode() {
+	add := appendChange
+	if c.worthCompressing() {
+		add = appendCompressed
+	}
 	c.payload = byteOrder.AppendUint64(c.payload[:0], c.nextCommit)
 	for _, next := range c.writes {
 		if next.moved != nil {
-			c.encodeMoved(next)
+			c.encodeMoved(next, add)
 		}
 	}
 	for _, next := range c.writes {
@@ -167,20 +171,29 @@ func (c *committer) encode() {
 			continue
 		}
 		for change := range next.batch.Changes() {
-			c.payload = appendChange(c.payload, change)
+			c.payload = add(c.payload, change)
 		}
 	}
 }
 
+// worthCompressing is false for a commit that is padded to one block either way.
+func (c *committer) worthCompressing() bool {
+	size := commitHeaderBytes
+	for _, next := range c.writes {
+		size += next.batch.Size()
+	}
+	return c.compressing.Load() && framedBytes(size) > blockBytes
+}
+
 // encodeMoved leaves out the rows that have been replaced or deleted since they were read.
-func (c *committer) encodeMoved(move write) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (c *committer) encodeMoved(move write, add func(payload []byte, change disk.Change) []byte) {
 	rest := move.moved
 	for change := range move.batch.Changes() {
+		c.mutex.Lock()
 		current, _ := c.index.rows.Get(rest[0])
+		c.mutex.Unlock()
 		if current == rest[0] {
-			c.payload = appendChange(c.payload, change)
+			c.payload = add(c.payload, change)
 		}
 		rest = rest[1:]
 	}

@@ -9,7 +9,9 @@ import (
 // A commit's payload is its number, and then its changes. Each is an action, two sizes, a key and a value.
 const (
 	commitHeaderBytes = 8
-	changeHeaderBytes = 1 + 4 + 4
+	keySizeAt         = 1
+	valueSizeAt       = keySizeAt + 4
+	changeHeaderBytes = valueSizeAt + 4
 )
 
 func appendChange(payload []byte, change disk.Change) []byte {
@@ -26,6 +28,7 @@ type row struct {
 	segment *segment
 	// position counts only the payloads of the segment's sectors.
 	position, size uint32
+	compressed     bool
 }
 
 // weight is what the row takes in a payload. It is never zero, so an empty row keeps its segment too.
@@ -38,7 +41,7 @@ func (r row) extent() (from, before int) {
 	return first * sectorBytes, end * sectorBytes
 }
 
-// index has the live rows, at about 80 bytes each, and keeps each segment's count of them.
+// index has the live rows, at about 90 bytes each, and keeps each segment's count of them.
 type index struct {
 	rows *btree.BTreeG[row]
 }
@@ -52,12 +55,12 @@ func (x index) apply(in *segment, payload []byte) {
 	position := in.usedBytes / sectorBytes * payloadBytes
 	in.usedBytes += framedBytes(len(payload))
 	for at := commitHeaderBytes; at < len(payload); {
-		keyEnd := at + changeHeaderBytes + int(byteOrder.Uint32(payload[at+1:]))
-		end := keyEnd + int(byteOrder.Uint32(payload[at+5:]))
+		keyEnd := at + changeHeaderBytes + int(byteOrder.Uint32(payload[at+keySizeAt:]))
+		end := keyEnd + int(byteOrder.Uint32(payload[at+valueSizeAt:]))
 		key := string(payload[at+changeHeaderBytes : keyEnd])
-		switch disk.Action(payload[at]) {
-		case disk.Put:
-			x.put(row{key, in, uint32(position + keyEnd), uint32(end - keyEnd)})
+		switch action := disk.Action(payload[at]); action {
+		case disk.Put, putCompressed:
+			x.put(row{key, in, uint32(position + keyEnd), uint32(end - keyEnd), action == putCompressed})
 		case disk.Delete:
 			x.deleteSpan(key, key+"\x00")
 		case disk.DeleteSpan:

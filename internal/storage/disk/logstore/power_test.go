@@ -30,14 +30,18 @@ func expectAfterPowerLoss(t *testing.T, files *vfs.MemFS, wanted string) {
 }
 
 func TestNoLossOfPowerIsDamageOrLosesAConfirmedCommit(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			work := newWorkload(seed)
+			work.repetitive = seed == 3
 			files := newCrashingDisk(vfs.NewCrashableMem(), seed)
 			history := []string{digest(work.model)}
 			store := openOn(t, files)
 			for range 150 {
+				if work.repetitive {
+					store.Compress()
+				}
 				// Batches that are queued together mostly share a commit.
 				durable := make(chan struct{}, 3)
 				together := 1 + work.random.IntN(cap(durable))

@@ -57,10 +57,10 @@ type run struct {
 	reader
 	visit func(at row, value []byte) bool
 
-	rows           []row
-	from, before   int // their extent
-	stopped        bool
-	sectors, value []byte
+	rows                     []row
+	from, before             int // their extent
+	stopped                  bool
+	sectors, value, expanded []byte
 }
 
 // add reports whether more rows are wanted.
@@ -109,5 +109,10 @@ func (r *run) valueOf(wanted row) []byte {
 		}
 		r.value = append(r.value, sector[:payloadBytes]...)
 	}
-	return r.value[wanted.position%payloadBytes:][:wanted.size]
+	stored := r.value[wanted.position%payloadBytes:][:wanted.size]
+	if !wanted.compressed {
+		return stored
+	}
+	r.expanded = expand(r.expanded, stored)
+	return r.expanded
 }

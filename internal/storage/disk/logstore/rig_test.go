@@ -86,6 +86,8 @@ type workload struct {
 	model  *memory.Store
 	ends   [3]uint64
 	steps  int
+	// repetitive makes every other step's values compress well.
+	repetitive bool
 }
 
 func newWorkload(seed uint64) *workload {
@@ -105,6 +107,9 @@ func (w *workload) value() []byte {
 	value := make([]byte, w.random.IntN(most))
 	for index := range value {
 		value[index] = byte(index ^ index>>8 + w.steps)
+		if w.repetitive && w.steps%2 == 0 && index%40 > 20 {
+			value[index] = 0
+		}
 	}
 	return value
 }

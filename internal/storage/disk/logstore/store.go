@@ -55,13 +55,14 @@ type Store struct {
 	neededBytes int       // the size of the commit that last found no room in its segment
 	frugalUntil time.Time // see Reclaim
 
-	bytes      atomic.Int64 // of all the segments' files
-	late       atomic.Uint64
-	commits    atomic.Uint64
-	commitTime atomic.Int64
-	committing atomic.Bool
-	starved    atomic.Bool // there was no room for the next segment
-	failure    sync.Once
+	bytes       atomic.Int64 // of all the segments' files
+	late        atomic.Uint64
+	commits     atomic.Uint64
+	commitTime  atomic.Int64
+	committing  atomic.Bool
+	compressing atomic.Bool
+	starved     atomic.Bool // there was no room for the next segment
+	failure     sync.Once
 	// condemnedBefore is the number of the first segment that no Purge wants gone.
 	condemnedBefore atomic.Uint32
 

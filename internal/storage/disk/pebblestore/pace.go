@@ -89,7 +89,11 @@ func (p *pace) adjust(shape Shape, searches uint64, now time.Time) (wanted bool)
 	sharers := min(1+total/bytesPerSecondPerCompaction, int64(backgroundCores))
 	p.sharers.Store(int32(sharers))
 	p.compaction.Store(total / sharers)
-	p.ceiling.SetLeast(leastBytesPerSecond * max(1, math.Pow(hurryOtherwise, float64(shape.Sublevels-manySublevels))))
+	least := leastBytesPerSecond * max(1, math.Pow(hurryOtherwise, float64(shape.Sublevels-manySublevels)))
+	if !searched && p.purge.Load() == 0 {
+		least = min(least, ceiling.Yielded(shape.Sublevels-manySublevels))
+	}
+	p.ceiling.SetLeast(least)
 	p.urgent.Store(shape.Sublevels > urgentSublevels)
 	crowded := shape.Sublevels >= manySublevels || shape.TopTables >= manyTopTables
 	return searched || crowded || shape.DeletedBytes >= muchDeletedBytes || p.stalled.Load()

@@ -1,0 +1,65 @@
+# The bytes that reach the disk
+
+**Problem.** Nine nodes share one disk. At 400,000 requests a second, [no long run held](long-runs.md) the write p99 of 10 ms. With a
+[long tail of sizes](load-generator.md#a-long-tail-of-sizes) at 120,000, an independent driver saw 43 to 45 ms, where 18d0064d had 21 to 32.
+
+All figures are from a 32-core EPYC, one run each, straight after the load. [The patch](bytes-on-the-disk.patch) has the counters, the switches and the script.
+"Large" is the `large-values` mix of `scripts/benchmarks`. "Heavy" adds `--mix edit=3,message=1.5 --once`.
+
+## Why large values were slow
+
+The suspects were the second lane, lanes that copy large values, the collector, and checkpoints. It was none of them.
+
+| 120,000 a second, for 20 to 24 s, on a quiet host | write p50 / p99, ms | disk, MiB/s | of that, merges | ms a second in commits of over 3 ms |
+| --- | --- | ---: | ---: | ---: |
+| large, 18d0064d (the host took up to a core) | 4.8 / 14.0 | 131 | | |
+| large | 4.3 / 11.9 | 303 | 175 | 87 |
+| large, one lane | 4.2 / 11.6 | 304 | 183 | 75 |
+| large, with the folders in memory | 2.6 / 5.6 | 0 | | 0 |
+| heavy | 6.3 / **39.7** | 431 | 189 | 406 |
+
+**It was the merges that the load had left.** They wrote six times as much as the checkpoints, and read as much again. 18d0064d has Pebble, which puts its compactions off until it is searched.
+The disk allows a burst and then holds its writers to a rate. The heavy run's p99 was 10 to 19 ms for eleven seconds, and 33 to 50 once the burst was spent. Merges did give way, but only to commits of over 20 ms,
+and never below 12 MiB a second on each node. Turns of over 3 ms took 4 ms of a lane's second, and the collector's assists under 1.
+
+`shop` at 400,000 showed the same. Its p99 was 8 to 9 ms at 155 MiB a second. Then all nine nodes had their eighth checkpoints together, and it was 11 to 15 at 210 to 260.
+
+## Bytes by cause
+
+These are MB a second on one node, in `shop` at 400,000. Its users write about 4.2, counting keys, values and ids from the mix.
+
+| cause | before | after | the least that would do |
+| --- | ---: | ---: | --- |
+| the region's own writes, at 134 bytes each | 1.6 | | |
+| other regions' writes, and their publications of strong ones | 4.5 | | |
+| the region's own publications | 0.4 | | |
+| entries' preambles and rows' headers, which is all that an entry without a write has | 0.6 | | |
+| the strong logs | 1.7 | | |
+| **the logs' entries together** | 8.9 | 6.9 | 4.2 |
+| sectors' checksums, and padding to 4 KiB, at 900 commits a second | 2.3 | 2.2 | 1.8 |
+| checkpoints | 4.1 | 4.1 | about 3: each changed row once |
+| Pebble: the streams' queues 0.1, the queue of deletions 0.3, `ONCE` ids 0.55, and their compactions | 0.9 | 0.9 | 0.3 |
+| merges of runs, in the first five minutes | 5.8 | 0 | 0 |
+| **for each byte of a user's** | **5.2** | **3.4** | **2.2** |
+
+After five minutes, waste has the tables merged whole. That writes the live data once in about ten minutes, which is 1 to 3 MB a second more.
+A value is hardly ever written in the stream's queue, since that is trimmed before a checkpoint.
+
+## What we changed
+
+| change | its own gain in bytes | its cost |
+| --- | --- | --- |
+| **Merges yield sooner and further.** A commit is late from 3 ms on a quick disk. Merges that no reader needs fall to 1 MiB a second, and speed up by half for each overdue run. Pebble's do too. | Large: 303 to 142 MiB/s. `shop`: 202 to 153. The work is put off, and not saved. | Beside a late log, a fifth of garbage takes up to ten minutes more to go. |
+| **Checkpoints pile up** to 40 in a store that fits in memory and is not searched. | It saves the first tier's merge, which was all of the merging in five minutes. | After a restart, a cold key costs up to 32 more probes of filters for a minute. A table may have about 640 MiB more on the disk. |
+| **The log compresses entries** with S2, from version 6. | Entries shrink by 22% in `shop`, and 7% in large, though no value compresses. | S2 does 700 MB a second on them, so about 1% of a core. Earlier releases cannot open the log. |
+
+A store that has outgrown its cache, or is searched 2,000 times a second, merges as it did. It only gives way sooner, down to the old least pace.
+
+## What did not help
+
+| tried | result |
+| --- | --- |
+| Checkpoints a third as often, with three times the memory for changes | They wrote as much: 4.2 MB a second against 4.1, and 9.6 against 8.0 in heavy. Both include the end of the load. Few keys are hot enough to repeat. The live heap grew by 120 MB, and filling the longer ring wrote 1.7 to 4.7 MB a second. |
+| S2's better mode | It saved 1.4% more, at half the speed. |
+
+We guessed that the second lane was to blame, since the two releases were level on 28 cores. It costs CPU in this mix, 7,400 requests a CPU-second against 10,300, but no latency.
