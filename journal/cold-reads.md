@@ -26,6 +26,12 @@ So nearly half of all reads used a lane, and all but a few for one reason.
 | How are large values kept from holding up small ones? | The store's index knows a block's size, so a load gives up on one of over 48 KiB before it reads. The lane's turns then apply. | The filter of heavy keys belongs to the lane. |
 | What bounds it? | 512 reads at once. The rest go to the lanes, whose throttles refuse what the disk cannot serve. | Throttles of its own would be a second copy of that logic. |
 
+A read that another node forwards must still enter and leave by a lane, which owns the frames. The holder loads its key in the same way, and so skips the throttle, the waiting list
+and two more evaluations. Those took about 19 µs of a lane in the fleet's profile. The gain was not timed.
+
+Replies keep their order, so a slow one holds up those behind it on its connection. It does not hold up their work: up to 1,024 prefixed requests of a connection run at once.
+Bare commands do take turns, and their keys are [sent for ahead](beyond-memory.md#ids-large-collections-and-pipelines), still by way of a lane.
+
 ## What a fetch costs
 
 Three profiles of the fleet's machines, at about 20,000 fetches a second each, put a fetch at 44 µs in the store. The scheduler's wake-ups came on top.
@@ -53,11 +59,15 @@ The first reader yielded so that others could share its call, but an idle core r
 | that, napping between rounds of 0.2 ms; of 0.4 ms | 35, 30; 25, 31 |
 | **that, with rounds of 0.3 ms** (runs of 24 s) | 28, 29 |
 
-The loop (`disk/direct/loop_linux.go`) naps only above 3,300 fetches a second, and then adds about 0.3 ms to each read of the disk. A second loop starts when 32 jobs wait for the first.
+The loop (`disk/direct/loop_linux.go`) naps only above 3,300 fetches a second, and then adds about 0.3 ms to each read of the disk. A further loop, up to one for two cores, takes a job when 32 wait for the others.
 A search steps aside to a goroutine for all that may be slow: opening a file, loading an index, a read of over 64 KiB, an error, or Pebble.
 
 Two smaller changes were judged by profile. Keeping each group's first fence side by side, and searching the index once for a key, took the index from 3.2 µs to 2.1.
 Asking memory for all the filters' lines at once ([patch](cold-reads-filters.patch)) saved 0.6, and was dropped since it must repeat Pebble's hash.
+
+On the real node at 4,300 fetches a second, on two crowded cores, the loop showed **no gain**: 0.63 and 0.79 cores, against 0.68 and 0.74. A round then has only one or two reads.
+Its causal read p99 was 182 and 97 ms, against 163 and 73, and the lanes read 1.7 keys a second themselves, against 0.1 to 0.4. They do that once no key has come for a while.
+We suppose that the one thread lost its processor, and so gave even a small node a second loop. That was not measured.
 
 **The limit of 10 µs is missed.** Of about 26 that are left, 9 are the call, 2 the nap, and the rest is spread thin, mostly misses of the processor's cache. The call's share falls as the rate rises.
 

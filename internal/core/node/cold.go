@@ -5,7 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -75,6 +77,37 @@ func (c ColdRead) end(answered bool) {
 	if first := c.lane.loads.add(c.load, answered); first {
 		c.lane.post(c.lane.keepLoads)
 	}
+}
+
+// serveForwardedCold reports whether it has taken another node's request as a cold read. If so, a later event calls done, or else
+// admit, with the request's timeout cut to what is left. There is no deadline meanwhile, since the node that waits has its own.
+func (n *Node) serveForwardedCold(request *command.Request, done func(command.Response), admit func()) (taken bool) {
+	if !MayBeCold(request) || request.Fresh != 0 || request.SeesRegion() { // whose times and tickets are the other node's
+		return false
+	}
+	beganAt := n.Clock.Elapsed()
+	_, _, read := n.TryColdRead(Time{Monotonic: beganAt}, request)
+	if !read.Begun() {
+		return false
+	}
+	request.Timeline = new(timeline.Timeline)
+	request.Timeline.Enter(timeline.Disk, beganAt)
+	read.Fetch(func() {
+		response, answered := read.Answer(request)
+		n.post(func() {
+			request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
+			switch waited := n.Clock.Since(beganAt); {
+			case answered:
+				done(response)
+			case waited >= Patience(request):
+				done(command.Response{Error: replica.ErrSlowDisk})
+			default:
+				request.Timeout -= waited
+				admit()
+			}
+		})
+	})
+	return true
 }
 
 // Patience returns how long after its start a request should fail, if it has no answer. Lanes notice that only at ticks.

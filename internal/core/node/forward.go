@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/core/throttle"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -241,15 +242,13 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		reply(response)
 		return
 	}
-	n.forwarder.serving++
-	done := func(response command.Response) {
-		n.forwarder.serving--
+	served := func(response command.Response) {
 		if n.shared.config.OnServed != nil && request.Timeline != nil { // one that was refused at once has none
 			n.shared.config.OnServed(from, request, response.Error)
 		}
 		reply(response)
 	}
-	own := n.throttleFor(shard, request)
+	var own *throttle.Throttle
 	start := func(request *command.Request, done func(command.Response)) {
 		c := n.begin(request, own, done)
 		c.Forwarded = true
@@ -260,10 +259,20 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		}
 		n.startForwarded(c, shard)
 	}
-	if n.throttled(own, request) {
-		n.awaitPlace(own, request, done, start)
-	} else {
-		start(request, done)
+	admit := func() {
+		n.forwarder.serving++
+		done := func(response command.Response) {
+			n.forwarder.serving--
+			served(response)
+		}
+		if own = n.throttleFor(shard, request); n.throttled(own, request) {
+			n.awaitPlace(own, request, done, start)
+		} else {
+			start(request, done)
+		}
+	}
+	if !n.serveForwardedCold(request, served, admit) {
+		admit()
 	}
 }
 

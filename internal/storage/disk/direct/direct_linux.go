@@ -11,7 +11,7 @@ import (
 const (
 	// A core makes at most about 40,000 fetches a second, so this many keep it busy on a disk that takes 0.8 ms.
 	readsPerCore = 32
-	coresPerRing = queueDepth / readsPerCore
+	coresPerRing = ringDepth / readsPerCore
 	mostRings    = 4
 )
 
@@ -45,7 +45,7 @@ func AtOnce() int {
 	if !Asynchronous() {
 		return ThreadedAtOnce
 	}
-	return min(max(2, cores)*readsPerCore, len(rings())*queueDepth)
+	return min(max(2, cores)*readsPerCore, len(rings())*ringDepth)
 }
 
 func read(file uintptr, into []byte, offset int64) (int, error) {

@@ -21,8 +21,9 @@ const (
 	period, paceWindow = 300 * time.Microsecond, 8 * time.Millisecond
 	// A job goes to the next loop if so many wait to start in this one, as when its thread has lost its processor.
 	spillAt = 32
-	// coresPerLoop leaves room for a core to make about 15,000 searches a second.
-	coresPerLoop = 4
+	// All the loops together have as many reads under way as the rings may.
+	coresPerLoop = 2
+	mostTasks    = coresPerLoop * readsPerCore
 )
 
 // loops are made as they are first needed, and last as long as the process. One that the kernel has refused is nil.
@@ -76,7 +77,7 @@ type loop struct {
 }
 
 func startLoop() *loop {
-	q, err := newQueue()
+	q, err := newQueue(mostTasks)
 	if err != nil {
 		return nil
 	}
@@ -141,7 +142,7 @@ func (l *loop) startJobs() {
 	l.arrived, l.returned = l.arrived[:0], l.returned[:0]
 	l.mutex.Unlock()
 	started := 0
-	for ; started < len(l.waiting) && len(l.idle)+queueDepth > len(l.tasks); started++ {
+	for ; started < len(l.waiting) && len(l.idle)+mostTasks > len(l.tasks); started++ {
 		if len(l.idle) == 0 {
 			l.addTask()
 		}

@@ -8,12 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// queueDepth is the most reads that a queue has under way. A disk's own is usually as long, so submitting seldom waits.
-	queueDepth = 256
-	// refused is the result of a read that the kernel would not take. No error number is so large.
-	refused = -1 << 32
-)
+// refused is the result of a read that the kernel would not take. No error number is so large.
+const refused = -1 << 32
 
 // control is the kernel's iocb, for a read, on a little-endian machine.
 type control struct {
@@ -68,7 +64,8 @@ type queue struct {
 	signals syscall.RawConn
 }
 
-func newQueue() (*queue, error) {
+// newQueue takes the most reads that will be under way.
+func newQueue(depth uintptr) (*queue, error) {
 	signal, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -76,7 +73,7 @@ func newQueue() (*queue, error) {
 	q, file := &queue{signal: uint32(signal)}, os.NewFile(uintptr(signal), "ended reads")
 	q.signals, err = file.SyscallConn()
 	if err == nil {
-		if _, _, errno := syscall.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		if _, _, errno := syscall.Syscall(unix.SYS_IO_SETUP, depth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 			err = errno
 		}
 	}

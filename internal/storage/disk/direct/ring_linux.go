@@ -5,10 +5,13 @@ import (
 	"sync"
 )
 
+// ringDepth is the most reads that a ring has under way. A disk's queue is usually as long, so submitting seldom waits.
+const ringDepth = 256
+
 // ring is a queue that any goroutines share. Each parks until its read has ended.
 type ring struct {
 	*queue
-	slots [queueDepth]slot
+	slots [ringDepth]slot
 	free  chan *slot
 
 	mutex sync.Mutex
@@ -22,11 +25,11 @@ type slot struct {
 }
 
 func newRing() (*ring, error) {
-	q, err := newQueue()
+	q, err := newQueue(ringDepth)
 	if err != nil {
 		return nil, err
 	}
-	r := &ring{queue: q, free: make(chan *slot, queueDepth)}
+	r := &ring{queue: q, free: make(chan *slot, ringDepth)}
 	for index := range r.slots {
 		r.slots[index].control = control{tag: uint64(index), flags: signalAtEnd, signalTo: q.signal}
 		r.slots[index].ended = make(chan int64, 1)
