@@ -15,9 +15,17 @@ A machine is slow if its work waits, **and** its neighbours clearly do better wi
 | processors | A lane has work for 60% of the time. | Most get over twice as much processor time for each second of their lanes' work. | 1 s |
 | disk | A write to the log takes over 25 ms. | Most take under a quarter as long. | 2 s |
 | link | Its frames come 25 ms late on average, and no lane is full. | The log's third member answers in a quarter of that. | 2 s |
-| link | They come 250 ms late. | The same. | 0.5 s |
+| link | They come 250 ms late, or a second if a lane is full. | The same. | 0.5 s |
 
-A slow machine is `Unwell`, so all that was built on that follows: it hands over, `status` names it, and forwarded requests avoid it. After a second it is also left out of the routes for clients.
+A slow machine is `Unwell`, so all that was built on that follows: it hands over, `status` names it, and forwarded requests avoid it. After a second it is also left out of the routes for clients,
+and answers `MOVED` in place of a refusal to those that have shown themselves to be cluster clients.
+
+The older rules remain for trouble that is sudden: a write or a lane that has stalled for 250 ms, or no prompt ping for 400. We had hoped to replace them, but they act before any comparison could,
+and when there is nobody left to compare with. They no longer move the leads for a mere hiccup:
+
+- A leader whose lane is full, but which gets its share of the processors, is excused its late pings.
+- In its first second of trouble, a leader hands over only to a member that has had none lately. Under load it hands over to nobody.
+- Under load, a leader stays for a minute before it gives way to one that is merely preferred.
 
 ## Options
 
@@ -44,16 +52,39 @@ then for four, then for sixteen. While one member is benched, the next leader is
 - The slow node handed its strong logs to its neighbour, behind the regional log's queue. Strong writes stopped for 5 s. It now passes over a member to which its way is clogged, so the logs go abroad for two seconds.
 - In a region of twelve, machines that seldom talked to the slow one sent it writes for 4 s, since its leaders' word that it was slow had yet to reach it. It now also blames itself when both other members of a log answer very late.
 - Nodes that do not hold a shard believed a slow leader's word that it was well, which was as late as its other frames.
+- On nine real machines, one follower lost three of its eight cores. All its routed clients went to the next holder, which was the leader: 47,000 requests a second, against 22,000 at the third.
+  They are now split evenly. The two sound machines then passed the leads back and forth every few seconds, for stalls of a lane or of the log. That led to the last two rules above, which have not been run on separate machines.
 
 ## Measurements
 
-Nine processes on three crowded cores, with the clients at the two sound machines of `us`. Single runs.
+Nine processes on three crowded cores, with the clients at the two sound machines of `us`. The first table has single runs.
 
 | the leader | before | after |
 | --- | --- | --- |
 | stopped for 88% of every 20 ms, 5,000 requests a second | It kept its leads, and `status` said `Healthy`. | One handover, and `status` named it. |
 | stopped for 90%, 9,500 a second | It took its leads back 7 times in 21 s. | It lost them once. |
-| held to 20 Mbit/s, 2,000 a second | No answers. | No request failed. The slowest took 1.5 s. |
+| held to 20 Mbit/s, 2,000 a second | No answers, in the tester's runs. | No request failed. The slowest took 1.5 s. |
+| held to 100 Mbit/s by the kernel, about four fifths of its need | 19% were refused for good, and `status` said `Healthy`. | 213 were refused in the first 3 s, and 48 after them. |
+
+The aim was that no request fails from 3 s after the fault. These are three runs each, of 18 s, with 1,000 to 6,000 causal requests a second and 30 strong ones.
+In all twelve, `status` named the machine and `CLUSTER SLOTS` left it out.
+
+| region | the leader | failed in the first 3 s | failed later | slowest causal request later, ms |
+| --- | --- | --- | --- | --- |
+| three | stopped for 80% of every 20 ms, on one core | 0, 0, 0 | 0, 0, 0 | 135, 381, 222 |
+| five | the same | 0, 0, 0 | 0, 0, 0 | 347, 235, 220 |
+| three | held to 10 Mbit/s | 0, 0, 0 | 0, 0, 0 | 119, 207, 139 |
+| five | held to 5 Mbit/s | 6, 0, 2 | 0, 0, 0 | 180, 298, 258 |
+
+Regions of twelve were tried only in the simulator, with a thin link.
+
+For the opposite fault, nine nodes on three cores and one busy disk were loaded with data as fast as they could take it. That takes about 17 s. These are three runs each, beside other work that varied.
+
+| | handovers |
+| --- | --- |
+| with the comparisons alone | 78, 100, 60 |
+| and only to a member that has had no trouble | 57, 54, 86 |
+| and none for a hiccup under load | 6, 23, 36 |
 
 ## What it costs
 

@@ -180,9 +180,12 @@ func (g *Group) tickLeader() {
 // Hiccup is how long a leaver may be unwell before a laggard takes over from it, which costs two slow elections if it recovers.
 const Hiccup = 5 * time.Second
 
-// occupiedPatience is how long a leader that is occupied may be unwell before it hands over. The work itself may make
-// it so for a moment, and would do the same to a successor.
-const occupiedPatience = time.Second
+// briefTrouble is how long a leader may be unwell before it takes any successor. One that is occupied or under load takes
+// none until then: the work itself may make it unwell for a moment, and would do the same to a successor.
+const briefTrouble = time.Second
+
+// tenureUnderLoad is how long a leader under load stays, before it gives way to one that is merely preferred.
+const tenureUnderLoad = time.Minute
 
 func (g *Group) occupied() bool { return g.config.Occupied != nil && g.config.Occupied() }
 
@@ -198,8 +201,10 @@ func (g *Group) handOver() {
 		candidates = slices.DeleteFunc(slices.Clone(candidates[:slices.Index(candidates, g.self)]), g.answersLate)
 		candidates = slices.DeleteFunc(slices.DeleteFunc(candidates, g.busyCatchingUp), g.lastWroteSlowly)
 		candidates = slices.DeleteFunc(candidates, g.Peers.Benched)
-		needed, patience = peers.Well, 3*patience
-	} else if !g.Leaving() && !g.Retiring && g.Clock.Since(m.leading.wellAt) < occupiedPatience && g.occupied() {
+		if needed, patience = peers.Well, 3*patience; g.Peers.UnderLoad() {
+			patience = tenureUnderLoad
+		}
+	} else if g.stumbles() && (g.occupied() || g.Peers.UnderLoad()) {
 		return
 	} else if !g.Leaving() && g.lastWroteSlowly(g.self) && !g.Peers.Hung(g.self) {
 		// A follower's disk may seem sound only because it has less to write, and every commit needs a slow member whoever leads.
@@ -210,6 +215,9 @@ func (g *Group) handOver() {
 		if !g.Retiring && g.Peers.Room(g.self) == peers.Ample {
 			candidates = slices.DeleteFunc(slices.Clone(candidates), g.asSlowADisk)
 		}
+	}
+	if g.stumbles() {
+		needed = peers.Well
 	}
 	if !g.mayHandOver() || g.Clock.Since(m.leading.handedOverAt) < patience {
 		return
@@ -245,6 +253,12 @@ func (g *Group) handOver() {
 	if successor != 0 && (g.Clock.Elapsed() >= m.leading.staysUntil || g.Retiring) {
 		g.handTo(successor, g.Peers.Complaint())
 	}
+}
+
+// stumbles reports whether this leader has only just become unwell. A member that has lately been so too would do no better,
+// and on a crowded host the lead would go round and round.
+func (g *Group) stumbles() bool {
+	return !g.Leaving() && !g.Retiring && !g.Peers.Slow() && g.Clock.Since(g.member.leading.wellAt) < briefTrouble
 }
 
 func (g *Group) mayHandOver() bool {

@@ -206,6 +206,8 @@ func (p *pacer) flush(now time.Duration) {
 
 func (n *Node) tickLoad() {
 	n.pacer.load.note(n.Clock.Elapsed(), n.RegionalCommands, len(n.Lanes()), &n.limits)
-	n.Busy = n.pacer.load.busy
+	if n.Busy = n.pacer.load.busy; n.Busy {
+		n.Peers.NoteLoad()
+	}
 	n.Peers.SetSpacing(peers.Spacing{Unhurried: n.pacer.tempo().regional, Remote: n.pacer.tempo().strong})
 }

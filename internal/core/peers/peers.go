@@ -66,6 +66,7 @@ type Peers struct {
 
 	condition   condition
 	refreshedAt time.Duration
+	loadedAt    time.Duration // see NoteLoad
 
 	version version.Number
 	newest  version.Number

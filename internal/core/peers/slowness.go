@@ -301,6 +301,15 @@ func (p *knowledge) tellPace(to *peer) pace {
 
 func (p *knowledge) lately(at time.Duration) bool { return at != 0 && p.clock.Since(at) < 2*judgeEvery }
 
+// NoteLoad says that the lane has so much to do that a change of leader would cost its clients dearly.
+func (p *Peers) NoteLoad() { p.loadedAt = p.clock.Elapsed() }
+
+// UnderLoad looks some seconds back, since a lane that stalls finishes nothing.
+func (p *Peers) UnderLoad() bool { return p.loadedAt != 0 && p.clock.Since(p.loadedAt) < 3*time.Second }
+
+// Slow reports whether this node has been found clearly slower than its neighbours, which takes more than a hiccup.
+func (p *knowledge) Slow() bool { return p.vitals.slowness.complaint != "" }
+
 // Shunned reports whether a node says that it is slow, so that its clients should use others.
 func (p *knowledge) Shunned(id topology.NodeID) bool {
 	if id == p.self {

@@ -25,10 +25,15 @@ type shop struct {
 type shopLoad struct{ perSecond, valueBytes int }
 
 func stageShop(t *testing.T, nodes int, script func(*shop)) {
+	stageShopWith(t, nodes, func(*node.Limits) {}, script)
+}
+
+func stageShopWith(t *testing.T, nodes int, tune func(*node.Limits), script func(*shop)) {
 	stageWith(t, 1, func(shape *Shape) {
 		fullSize(shape)
 		shape.NodesPerRegion, shape.Shards, shape.SpreadLeaders, shape.Home = nodes, nodes, false, us
 		shape.FlushDelay, shape.SyncTime = 0, time.Millisecond
+		tune(&shape.Limits)
 	}, func(s scene) {
 		s.Sleep(4 * time.Second)
 		open := &shop{scene: s}
@@ -284,6 +289,43 @@ func TestACrowdedHostDoesNotPassTheLeadsRound(t *testing.T) {
 			})
 		})
 	}
+}
+
+// As on a disk that they share, each machine's writes stall in turn.
+func TestDisksThatAllStallNowAndThenDoNotPassTheLeadsRound(t *testing.T) {
+	stageShop(t, 3, func(s *shop) {
+		s.open(shopLoad{50, 100}, nil)
+		stall := func(rounds int) {
+			for range rounds {
+				for _, machine := range s.in(us) {
+					machine.StickDisk(400 * time.Millisecond)
+					s.Sleep(600 * time.Millisecond)
+				}
+			}
+		}
+		stall(2)
+		before := s.elections()
+		stall(6)
+		s.expect(s.elections() == before, "%d more elections", s.elections()-before)
+	})
+}
+
+func TestALeaderUnderLoadRidesOutAHiccupAndIsNotSoonReplacedForPreference(t *testing.T) {
+	stageShopWith(t, 3, func(limits *node.Limits) { limits.BusyPerSecond = 400 }, func(s *shop) {
+		first := s.firstLeader()
+		s.open(shopLoad{500, 10}, nil)
+		before := s.elections()
+		first.StickDisk(700 * time.Millisecond)
+		s.Sleep(2 * time.Second)
+		s.expect(s.elections() == before, "a hiccup has moved the leads")
+
+		first.StickDisk(2 * time.Second)
+		s.expect(s.Until(2*time.Second, func() bool { return s.leads(first) == 0 }), "lasting trouble has not")
+		s.Sleep(8 * time.Second)
+		s.expect(s.leads(first) == 0, "they have gone back under load")
+		s.closed = true
+		s.expect(s.Until(5*time.Second, func() bool { return s.leads(first) > 0 }), "they do not go back after it")
+	})
 }
 
 // Whoever leads has a full lane, behind which frames wait.
