@@ -57,12 +57,22 @@ func (r routes) primary(shard topology.ShardID) topology.NodeID {
 	if r.leaders != nil && r.serves(r.leaders[shard]) {
 		return r.leaders[shard]
 	}
-	for _, id := range r.holders(shard) {
-		if r.serves(id) {
-			return id
+	holders := r.holders(shard)
+	if r.serves(holders[0]) {
+		return holders[0]
+	}
+	heirs := slices.DeleteFunc(slices.Sorted(slices.Values(holders)), func(id topology.NodeID) bool { return !r.serves(id) })
+	if len(heirs) == 0 {
+		return r.serving[int(shard)%len(r.serving)]
+	}
+	// A node's shards mostly have the same roster, so the next holder would otherwise get all of its clients.
+	turn := 0
+	for earlier := range shard {
+		if r.holders(earlier)[0] == holders[0] {
+			turn++
 		}
 	}
-	return r.serving[int(shard)%len(r.serving)]
+	return heirs[(len(heirs)-1+turn)%len(heirs)] // the last first, as the least likely to lead
 }
 
 // ranked returns a shard's primary and then its other holders, with those that do not serve last.

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -19,4 +21,22 @@ func TestASlowNodeRedirectsOnlyTheRefusalsOfClusterClients(t *testing.T) {
 		"SET k v", "(error) MOVED …", // or it would overtake the one that is sent again
 	)
 	h.dial().script("READONLY", "OK", "INCR UNKNOWN", "(error) UNKNOWN as asked")
+}
+
+func TestTheClientsOfANodeThatDoesNotServeAreSplitEvenly(t *testing.T) {
+	var nodes []topology.Node
+	for index := range 3 * hlc.Regions {
+		nodes = append(nodes, topology.Node{Region: hlc.Region(index / 3)})
+	}
+	layout := topology.New([hlc.Regions]string{"us", "eu", "ap"}, 0, nodes, 6)
+	for absent := range topology.NodeID(3) {
+		r := routes{layout: layout, serving: slices.Delete(layout.NodesIn(0), int(absent), int(absent)+1)}
+		shards := map[topology.NodeID]int{}
+		for shard := range topology.ShardID(6) {
+			shards[r.primary(shard)]++
+		}
+		if shards[r.serving[0]] != 3 || shards[r.serving[1]] != 3 {
+			t.Errorf("without node %d the others have %v shards", absent, shards)
+		}
+	}
 }
