@@ -119,3 +119,16 @@ leader would then answer wrongly unless clocks mattered. A cache that can do wit
 
 In a profile of 50 connections that sent `GET`s in pipelines of 16, writes to their sockets took 30% of the node's CPU, and more than finding the keys did. The first read's reply left by itself,
 and so did all that were ready whenever a later read had to visit a lane. Whoever starts a connection's next command now sends the replies too, and they linger for up to 1 ms while a weaker read is under way (`server/linger.go`).
+
+A pipeline of 16 reads of new keys then reached its client in 1.1 reads of the socket, and not in 6 to 9. These are three alternating runs of d5ca0934 against 05d1fd0c, on a quiet 32-core machine, with 100,000 keys.
+
+| thousands of `GET`s a second | before | after | Valkey, in one run |
+| --- | --- | --- | --- |
+| 50 connections in pipelines of 16 | 423, 427, 444 | 474, 467, 476 | 755 |
+| the same on an empty cluster, where a fifth are a key's first miss | 244, 240, 249 | 264, 270, 273 | |
+| one connection, with no pipeline | 2.3, 2.6, 2.7 | 2.7, 2.8, 2.8 | 8.0 |
+
+**What stands in the way.** A pipeline waits about 1 ms for its confirmation. Trials with no naps gained a further 14%, and none with no spacing of frames. A lone read still takes two trips to Valkey's one.
+
+The first miss of a key visits its lane, since only that knows whether the key may be on the disk. A table that has evicted nothing could post that for other threads. It was not built:
+a large record leaves the arena for a moment as it is evicted, and a reader who came just then would be told that the key is missing.

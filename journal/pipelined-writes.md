@@ -146,3 +146,15 @@ We had guessed that rounds which wait for each other would share syncs better. T
 
 So a bare write now **presses** its leader, which starts a round within 0.25 ms unless its lane is crowded. A follower says so in a message of version 6. Writes that name a level keep the longer rounds, since their connections need not wait for them.
 Naps stay for [what they save](reactor.md), and replies are not held back for writes, since callers may share the connection.
+
+These are three alternating runs on the same machine, of d5ca0934 against 05d1fd0c, which also lets [replies leave together](bare-commands.md#a-pipelines-replies). Each has 50 connections, and values of 300 bytes in 100,000 keys. Nothing checked the answers.
+
+| thousands a second | before | after |
+| --- | --- | --- |
+| `SET`s in pipelines of 16, at the leader | 22.9, 22.8, 23.8 | 26.2, 27.2, 26.9 |
+| the same at a follower | 17.7, 20.3, 21.4 | 24.9, 25.3, 22.3 |
+| `SET`s with no pipeline | 16.1, 16.0, 17.2 | 19.0, 18.6, 19.8 |
+| `SET` and `GET` in turn, 16 to a pipeline, at the leader | 33.2, 37.1, 37.8 | 41.2, 40.3, 39.2 |
+| the same at a follower | 24.3, 25.6, 26.5 | 29.4, 30.4, 28.8 |
+
+What more rounds cost in CPU, under many bare writes that do not wait for each other, was not measured.
