@@ -90,7 +90,11 @@ and the backlog is too long to be foreseen, so that every member fetches for its
 
 [A patch](loans-late.patch) has a follower fetch late keys only four at a time, and drop a queued fetch when its loan comes. With 30 ms added to each read, on three crowded cores, it cut those fetches
 from 365 a second to 135. But all fetches were no fewer, and 2.5% of requests failed, against 0.4% without the patch and none without loans, in one run each. With 50 ms all three builds
-stalled alike, since a log waits only 40 ms for a silent disk. The patch needs a trial on machines whose disks are really full, and was left out.
+stalled alike, since a log then waited only 40 ms for a silent disk. The patch needs a trial on machines whose disks are really full, and was left out.
+
+**Loans need a log that is patient with its disk.** A follower that borrows has few fetches under way, so a slow disk looks silent sooner, and the log gives up and reads its keys in the core.
+With reads of 30 ms and a patience of 40 ms, three runs with loans failed 0.4%, none and 1.1% of their requests, and three without loans failed none. With a patience of one second,
+three runs with loans failed none, and read no key in the core.
 
 ## How it is checked
 
@@ -106,7 +110,7 @@ On ten seeds the cores read at most 104 keys, against 408 before loans and 456 w
 
 ## What is left
 
-- A follower's late fetch starts only when the write is due. On a disk whose reads take nearly 40 ms, it is then likelier to give up and read the key in the core.
+- A follower's late fetch starts only when the write is due, so its log then waits for a whole read.
 - Each region still reads the row once.
 - Where a write is revealed sooner than the leader's disk answers, the followers fetch it too.
 - Nothing is lent for a backlog that is too long to be foreseen, or during a fold. So the slow parts of a heal gain nothing.
