@@ -17,7 +17,7 @@ On real processes all 24 writes came back, with each machine off for a moment, a
 | what failed | why |
 | --- | --- |
 | Keep out every disk that has dropped entries | Over a dozen scripts failed, in most of which an operator had accepted the loss. |
-| Go by the entries that the disk knows to be committed | It knows only those in its checkpoint, which may be no later than the snapshot. The end of its log is used instead. A machine that was merely absent may have a longer log too, so it must also have had another life there. |
+| Go by the entries that the disk knows to be committed | It knows only those in its checkpoint, which may be no later than the snapshot. The end of its log is used instead. A machine that was merely absent may have a longer log too, so it must also have had another life there. No test needs that last condition, since `trust-disks` settles the hole. |
 | Only keep it from joining | If each machine is off for 15 s, the first one's vote is made vacant. The survivor then recovers with it while the second is off. |
 
 **Cost.** While one such disk stays out, the region's logs have two members, so a further fault stops them until an operator acts. An answer has up to two more bytes.
