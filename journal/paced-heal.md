@@ -13,8 +13,10 @@ Every bound on catching up was in bytes or in milliseconds of a lane, and had be
 | A backlog enters the log only a stint ahead of what shows (`holdsBack`). | A frontier that is 4 MiB ahead of the slowest shard. Also the replay of as much at a leap, during which the shard refuses everything. |
 | Once there is a target, every stream that is more than a stint behind it goes by span. | The same replay, of up to 7,500 writes in each short stream. |
 | A cold backlog that is over 5 s old is worth a leap from 1,875 writes in a stream, and not from 30,000. | Replays of up to 30,000 reads in each of a node's 12 to 60 streams. |
-| A fold's step has a stint of rows. Beside any clients, a lane's folds take turns and rest for three times as long as their steps took. | A fold that took all of a machine that did not count as busy. |
+| A fold's step has a stint of rows. Beside any clients, a lane's folds take turns, and get a third to a fifteenth of the time by what their steps took, on the followers too. | A fold that took all of a machine that did not count as busy. |
 | A drain waits for up to 3 s for the followers that a commit needs, even if they are unwell. | Two slow followers that fell 8 MiB behind, took no more entries, and so stopped the clients' writes. |
+| A log waits for its keys for eight times as long as a write to the disk takes. | A log that gave up after 40 ms on a swamped disk, and read its keys in the lane. This was found by reading. |
+| During a fold, no further small leap follows one that gained little. | A leap that takes 5 s, for ever followed by another. This was only reasoned. |
 
 None changes what an entry does, so all hold at version 5.
 

@@ -144,7 +144,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 	}
 	held, writes := n.Replica(shard), request.Operation.Writes()
 	if !writes {
-		n.Pace.NoteRead(n.Clock.Elapsed())
+		n.Pace.NoteClient(n.Clock.Elapsed())
 	}
 	if !writes && request.Level != command.Strong {
 		n.Counters["weaker reads that reached a lane"]++

@@ -94,6 +94,7 @@ type tenure struct {
 	relays      [hlc.Regions]relay
 	merging     merging
 	cursor      cursor
+	leap        leap
 	// overflowed is, for each stream, a target whose spans have no room here. The region stops asking for them, or their
 	// sender would rest its batches until its patience ran out.
 	overflowed [hlc.Regions]hlc.Timestamp

@@ -42,13 +42,16 @@ type Pace struct {
 	foldPause      time.Duration
 	adjustedAt     time.Duration
 
-	drainingUntil, writingUntil, readingUntil, crowdedUntil time.Duration
+	drainingUntil, writingUntil, untimedUntil, crowdedUntil time.Duration
 
-	turns, foldTurns turns
+	turns turns
+	// foldsFreeAt ends the queue of folds. Each has one place in it.
+	foldsFreeAt time.Duration
 }
 
-// NoteRead says that a read has needed the core, as the first of each key does during a fold.
-func (p *Pace) NoteRead(now time.Duration) { p.readingUntil = now + paceMemory }
+// NoteClient says that a request which is not timed here has needed the core. That is a read, as the first of each key is
+// during a fold, or a write that another node took.
+func (p *Pace) NoteClient(now time.Duration) { p.untimedUntil = now + paceMemory }
 
 // Note takes the time that a causal or eventual write needed, and whether the node is busy or has a crowd of requests.
 func (p *Pace) Note(took time.Duration, crowded bool, now time.Duration) {
@@ -151,14 +154,27 @@ func (p *Pace) foldStep(chunkBytes, stintRows int, last regional.FoldStep, now t
 // afterFoldStep returns how long a fold must wait after a step that took so long, from its submission until it was applied.
 // The clients' writes in that log have waited for it, and in the others for its reads. So beside any clients a lane's folds
 // take turns, and get a share of the time by what they really cost. That is far more for cold keys, or on a machine that is full.
-func (p *Pace) afterFoldStep(took, now time.Duration) time.Duration {
+//
+// The share is a third, and falls to a fifteenth while writes are delayed. Unless a fold is awaited it has no least speed, since
+// those of all shards would add up to more than a disk can read. But a log whose commits are slow for another reason must get on too.
+func (p *Pace) afterFoldStep(took time.Duration, awaited bool, now time.Duration) time.Duration {
+	const mostCounted = 200 * time.Millisecond
 	if !p.hasClients(now) {
 		return 0
 	}
-	return p.foldTurns.take(max(took, 0), now)
+	took = min(max(took, 0), mostCounted)
+	if awaited {
+		return p.turns.take(took, now)
+	}
+	cost := laneShare * took
+	if now < p.writingUntil {
+		cost = time.Duration(float64(cost) * float64(max(p.foldPause, leastFoldPause)) / float64(leastFoldPause))
+	}
+	p.foldsFreeAt = max(p.foldsFreeAt, now) + cost
+	return p.foldsFreeAt - now
 }
 
-func (p *Pace) hasClients(now time.Duration) bool { return now < max(p.writingUntil, p.readingUntil) }
+func (p *Pace) hasClients(now time.Duration) bool { return now < max(p.writingUntil, p.untimedUntil) }
 
 // ReplayDivisor returns by how much to divide what strong logs that are far behind may apply in one turn.
 func (p *Pace) ReplayDivisor(now time.Duration) int {

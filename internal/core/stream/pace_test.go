@@ -124,7 +124,7 @@ func TestAFoldTakesSmallStepsBesideClientsWhoOnlyRead(t *testing.T) {
 	const chunkBytes = 256 << 10
 	var p Pace
 	alone, _ := p.foldStep(chunkBytes, 4096, regional.FoldStep{}, time.Hour)
-	p.NoteRead(time.Hour)
+	p.NoteClient(time.Hour)
 	if size, pause := p.foldStep(chunkBytes, 4096, regional.FoldStep{}, time.Hour); size > alone/8 || pause != 0 {
 		t.Errorf("a step has %d bytes, against %d with no clients, and the next waits for %v", size, alone, pause)
 	}

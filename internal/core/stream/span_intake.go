@@ -3,7 +3,6 @@ package stream
 import (
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/frontier"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
@@ -140,7 +139,7 @@ func (e *Exchange) tickRelay(origin hlc.Region) {
 }
 
 // coldLeapAfter is how old a backlog of cold keys must be, for far fewer writes to be worth a leap. A replay must read
-// each key before the next write can show, and a leap none. It is longer than such a leap takes, or one would follow another for ever.
+// each key before the next write can show, and a leap none. It is longer than such a leap usually takes.
 const coldLeapAfter = 5 * time.Second
 
 // isFarBehind compares a copy of a stream with its origin's, whose last write is given.
@@ -149,7 +148,7 @@ const coldLeapAfter = 5 * time.Second
 func (e *Exchange) isFarBehind(copied, source regional.Position, last hlc.Timestamp) bool {
 	enough, behind := e.SpanWrites, last.Sub(copied.Closed)-e.Group.Slowness()
 	switch {
-	case e.Machine.Cold() && behind > coldLeapAfter:
+	case e.Machine.Cold() && behind > coldLeapAfter && !(e.Machine.Folding() && e.leap.gainedLittle(behind)):
 		enough = max(enough/regional.ColdCost, 1)
 	case e.Machine.Folding(): // a replay would also have to fold each write's key
 		enough -= enough / 2
@@ -164,25 +163,56 @@ func (e *Exchange) isFarBehind(copied, source regional.Position, last hlc.Timest
 // A long leap also waits for the last one's fold, which has the memory. A short one does not. It takes what was
 // written while a long one was on its way.
 func (e *Exchange) aim() {
+	e.noteTarget()
+	if !e.mayAim() {
+		return
+	}
 	farBehind, folding := false, e.Machine.Folding()
 	var latest hlc.Timestamp
 	for _, origin := range e.region.Others() {
 		r := &e.remotes[origin]
-		if !e.heard(origin) || r.reconciling() || r.spans.aiming {
-			return
-		}
 		folding = folding || r.spans.folding
 		ours, theirs := e.Machine.Position(origin), &r.streams[origin]
 		farBehind = farBehind || (e.isFarBehind(ours, theirs.Position, theirs.last) && e.takesSpans(origin))
 		latest = max(latest, theirs.last)
 	}
-	if !farBehind || e.Frontier.Aiming() {
-		return
-	}
-	if !folding || e.furthestTarget(e.LeapWrites/regional.ShortLeapShare) == hlc.Never {
+	if farBehind && (!folding || e.fitsShortLeap()) {
 		e.Counters["span targets"]++
 		e.Frontier.AimAt(min(max(latest, e.Machine.LastWrite(e.region)), e.furthestTarget(e.LeapWrites)))
 	}
+}
+
+// mayAim reports whether every region is there, and has reached the target.
+func (e *Exchange) mayAim() bool {
+	for _, origin := range e.region.Others() {
+		if r := &e.remotes[origin]; !e.heard(origin) || r.reconciling() || r.spans.aiming {
+			return false
+		}
+	}
+	return !e.Frontier.Aiming()
+}
+
+// fitsShortLeap reports whether all that any region lacks of this shard could come during a fold.
+func (e *Exchange) fitsShortLeap() bool {
+	return e.furthestTarget(e.LeapWrites/regional.ShortLeapShare) == hlc.Never
+}
+
+// leap is the latest target, and how far this region's frontier was from it.
+type leap struct {
+	target hlc.Timestamp
+	length time.Duration
+}
+
+func (e *Exchange) noteTarget() {
+	if target := e.Frontier.Target(); target != e.leap.target {
+		e.leap = leap{target, e.Frontier.LeapFor(hlc.Vector{target, target, target})}
+	}
+}
+
+// gainedLittle reports whether a region is about as far behind as it was before the leap. A leap then takes as long as
+// it gains, and one would follow another for ever. Batches get their chance, until the region is twice as far behind.
+func (l leap) gainedLittle(behind time.Duration) bool {
+	return l.length/2 < behind && behind < 2*l.length
 }
 
 // aimPastCopies raises the target to the past of any table that the region is copying. The frontier must go there in one
@@ -230,7 +260,7 @@ func timeOfWrite(count int, copied regional.Position, lastNumber uint64, last hl
 // awaitsNextLeap reports whether more spans are likely to take an origin's backlog.
 func (e *Exchange) awaitsNextLeap(origin hlc.Region) bool {
 	source := &e.remotes[origin].streams[origin]
-	return e.Machine.Folding() && e.isFarBehind(e.Machine.Position(origin), source.Position, source.last)
+	return e.Machine.Folding() && e.mayAim() && e.isFarBehind(e.Machine.Position(origin), source.Position, source.last)
 }
 
 // Ends returns the times to which spans let this shard leap, if this replica leads.
@@ -287,60 +317,6 @@ func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
 	in.waiting = append(in.waiting, next)
 	in.waitingBytes += len(next.command)
 	e.feed(part.Origin)
-}
-
-// cursor is the leader's part in a fold. It has one command on its way at a time.
-type cursor struct {
-	submitted   bool
-	pausedUntil time.Duration
-	lead        lead
-	// awaitedFollowers means that the next step has had to wait until they had applied the last.
-	awaitedFollowers bool
-}
-
-// mayFold has the followers finish each step before the next, if there are clients. Theirs wait behind it too, and for longer
-// on a slow machine. So the time that they took counts as the step's.
-func (e *Exchange) mayFold() bool {
-	c, now := &e.cursor, e.Clock.Elapsed()
-	if !e.Machine.Folding() || c.submitted || now < c.pausedUntil {
-		return false
-	}
-	if !e.Pace.hasClients(now) {
-		return !e.outruns(c.lead.oldest())
-	}
-	last := c.lead.latest()
-	if e.outruns(last) {
-		c.awaitedFollowers = true
-		return false
-	}
-	if c.awaitedFollowers {
-		const toHear = 40 * time.Millisecond // a follower of a quiet log says how far it has come only at a heartbeat
-		c.awaitedFollowers = false
-		c.pausedUntil = now + e.Pace.afterFoldStep(now-last.at-toHear-e.Group.Slowness(), now)
-	}
-	return now >= c.pausedUntil
-}
-
-func (e *Exchange) tickFold() {
-	if !e.mayFold() {
-		return
-	}
-	c, now, term := &e.cursor, e.Clock.Elapsed(), e.term
-	size, pause := e.Pace.foldStep(e.ChunkBytes, e.Machine.StintWrites(), e.Machine.LastFoldStep(), now)
-	c.submitted = true
-	c.pausedUntil = now + pause
-	e.Group.Submit(regional.Fold(size), e.commitDeadline(), func(consensus.ProposalResult) {
-		if e.term != term {
-			return
-		}
-		c.submitted = false
-		ended := e.Clock.Elapsed()
-		c.pausedUntil = max(c.pausedUntil, ended+e.Pace.afterFoldStep(ended-now-e.Group.Slowness(), ended))
-		c.lead.note(e.Group.Applied().Index, e.Clock.Elapsed())
-		if !e.Machine.Folding() {
-			e.Counters["span folds"]++
-		}
-	})
 }
 
 // freeze is as in consensus.Group, but gives a checkpoint whose rows have all that the table shows.

@@ -88,3 +88,56 @@ func TestAnOldBacklogOfColdKeysShowsBeforeTheyAreRead(t *testing.T) {
 		s.settlesOn("GET last", "1")
 	})
 }
+
+// The leader would finish the fold long before its followers, whose own clients' writes would wait for all of it.
+func TestAFoldWaitsForTwoSlowFollowers(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, func(shape *Shape) {
+		withColdKeys(shape)
+		shape.Shards, shape.SyncTime, shape.Limits.SpanWrites = 1, time.Millisecond, 1000
+	}, func(s scene) {
+		heal := s.rewriteColdKeysInACut()
+		_, second, third := s.cast(us)
+		second.DiskDelay, third.DiskDelay = 40*time.Millisecond, 40*time.Millisecond
+		writer := s.visitAt(second)
+		writer.gets(causal, "SET probe 0", "OK")
+		heal()
+		var longest time.Duration
+		for began := s.Now(); s.counter(us, "span folds") == 0 || s.anyReplica(s.in(us), (*regional.Machine).Folding); s.Sleep(20 * time.Millisecond) {
+			s.expect(s.Now()-began < 3*time.Minute, "us has not folded its span")
+			from := s.Now()
+			writer.gets(causal, "SET probe 1", "OK")
+			longest = max(longest, s.Now()-from)
+		}
+		s.expect(longest < time.Second, "a write took %v", longest)
+		second.DiskDelay, third.DiskDelay = 0, 0
+		s.settlesOn("GET last", "1")
+	})
+}
+
+// The followers apply nothing while a large checkpoint is on its way, and take no entries once they hold many.
+func TestASpanDoesNotStopALogWhoseFollowersAreSlowToStoreIt(t *testing.T) {
+	const keys, valueBytes = 1000, 100 << 10
+	stageWith(t, 1, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Shards, shape.SyncTime, shape.Limits.SpanWrites = 1, time.Millisecond, keys/2
+	}, func(s scene) {
+		heal := s.isolate(s.in(ap)...)
+		s.Sleep(2 * time.Second)
+		s.writeKeys(ap, keys, "SET %s "+strings.Repeat("x", valueBytes), "OK")
+		s.Sleep(2 * time.Second)
+		leader, second, third := s.cast(us)
+		second.StateDelay, third.StateDelay = 2*time.Second, 2*time.Second
+		writer := s.visitAt(leader)
+		heal()
+		var longest time.Duration
+		for began := s.Now(); !s.anyReplica(s.in(us), (*regional.Machine).Folding); s.Sleep(20 * time.Millisecond) {
+			s.expect(s.Now()-began < time.Minute, "us has not leapt")
+			from := s.Now()
+			writer.gets(causal, "SET probe 1", "OK")
+			longest = max(longest, s.Now()-from)
+		}
+		s.expect(longest < 200*time.Millisecond, "a write took %v", longest)
+		second.StateDelay, third.StateDelay = 0, 0
+	})
+}
