@@ -530,7 +530,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A211: A leader on a slow link kept its leads, and stopped its region](A211-leader-on-a-thin-link.md)
 - [A210: A backlog of cold keys stalls the regions that were not cut off](A210-cold-backlog-stalls-healthy-regions.md)
 - [A211: A leader on a slow link keeps its leads, and stops its region (open)](A211-leader-on-a-thin-link.md)
-- [A212: After a short cut, half-used links fill with repeats (open)](A212-thin-links-fill-with-repeats.md)
+- [A212: After a short cut, half-used links filled with repeats](A212-thin-links-fill-with-repeats.md)
 - [N18: A leader that was short of processor time passed for healthy](N18-starved-leader.md)
 - [N29: A region that was catching up could win a strong log](N29-strong-lead-won-in-a-heal.md)
 - [T11: The tests that changed with version 6](T11-changed-tests.md)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
@@ -19,6 +20,7 @@ type forwarded struct {
 	size             int
 	firstAt, lastAt  time.Duration
 	detoured         bool // when it was last sent
+	shipment         peers.Shipment
 }
 
 // forwarding reports whether this member has commands for another that leads.
@@ -55,10 +57,11 @@ func (g *Group) sendForwarded(f *forwarded) {
 		w.Fixed(f.id)
 		g.pack(w, f.tickets, f.size)
 	})
+	f.shipment = g.Peers.Latest(g.member.leader)
 }
 
-// forwardAgain repeats a proposal at once if the route has changed. Otherwise it waits longer each time,
-// so as to add little to the load of a leader that is only slow.
+// forwardAgain repeats a proposal at once if the route has changed. Otherwise it waits until the last copy is off the link,
+// and longer each time, so as to add little to the load of a leader that is only slow.
 func (g *Group) forwardAgain() {
 	m, s := g.member, &g.submissions
 	s.forwarded = slices.DeleteFunc(s.forwarded, func(f forwarded) bool {
@@ -72,7 +75,8 @@ func (g *Group) forwardAgain() {
 	detours := g.Peers.Detours(m.leader)
 	for index := range s.forwarded {
 		f := &s.forwarded[index]
-		if f.detoured != detours || g.Clock.Since(f.lastAt) > max(patience+TimeToCarry(f.size), f.lastAt-f.firstAt) {
+		overdue := g.Clock.Since(f.lastAt) > max(patience+TimeToCarry(f.size), f.lastAt-f.firstAt)
+		if f.detoured != detours || overdue && g.Peers.Passed(f.shipment) {
 			g.Counters["proposals sent again"]++
 			g.sendForwarded(f)
 		}

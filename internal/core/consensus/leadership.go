@@ -58,6 +58,8 @@ type leading struct {
 	inSync         inSyncLeader
 	applied        map[topology.NodeID]report
 	serials        map[uint64]*serials // by Raft ID
+
+	backlogAppends map[topology.NodeID]backlogAppend
 }
 
 // noteLeader follows a change of term or leader.

@@ -48,11 +48,19 @@ const (
 )
 
 func (h *Host) sendAt(address peers.Address, to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
-	h.Peers.Send(to, address, func(w *wire.Writer) {
+	h.Peers.Send(to, address, kind.before(encode))
+}
+
+func (m *membership) sendBulk(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) peers.Shipment {
+	return m.Peers.SendBulk(to, m.config.Address, kind.before(encode))
+}
+
+func (kind messageKind) before(encode func(*wire.Writer)) func(*wire.Writer) {
+	return func(w *wire.Writer) {
 		if w.Byte(byte(kind)); encode != nil {
 			encode(w)
 		}
-	})
+	}
 }
 
 // handle acts on a message only if all of it can be read.

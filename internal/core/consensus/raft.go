@@ -173,8 +173,12 @@ func (g *Group) sendRaft(message *raftpb.Message) {
 	if g.Peers.CastAway() {
 		return
 	}
-	if !g.repeatsAcknowledgement(message) && !g.commitIsEvident(message) {
-		g.shareAcknowledgement(message)
+	if g.repeatsAcknowledgement(message) || g.commitIsEvident(message) {
+		return
+	}
+	if g.shareAcknowledgement(message); message.GetType() == raftpb.MsgApp && !g.Peers.Near(to) {
+		g.sendAppend(to, message)
+	} else {
 		g.send(to, raftMessage, envelope{message, g.reached(message)}.encode)
 	}
 }

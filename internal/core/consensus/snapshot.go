@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -74,11 +75,16 @@ func (g *Group) onPageRequest(from topology.NodeID, request transfer.Request) {
 		l.awaitedCopy = true
 		l.answersDueAt = max(l.answersDueAt, g.Clock.Elapsed()+g.slowQuorumTrip())
 	}
+	g.snapshots.Ship, g.snapshots.Passed = g.shipPage, g.Peers.Passed
 	g.snapshots.Serve(from, request)
 }
 
 func (g *Group) sendPage(to topology.NodeID, page transfer.Page) {
 	g.send(to, pageMessage, page.Encode)
+}
+
+func (g *Group) shipPage(to topology.NodeID, page transfer.Page) peers.Shipment {
+	return g.sendBulk(to, pageMessage, page.Encode)
 }
 
 // remindLaggards has Raft offer a snapshot again to each follower that needs one. The

@@ -32,11 +32,11 @@ const (
 // A proposal too large for a frame would never reach the leader.
 const MaxCommandBytes = command.MaxLoggedBytes
 
-// TimeToCarry returns how much longer than usual to wait for something large, before it is sent again.
+// TimeToCarry returns how much longer than usual to wait for a large command to commit.
 // A second copy would only stand in the way of the first.
 func TimeToCarry(bytes int) time.Duration {
 	const leastBytesPerSecond = 8 << 20
-	return time.Duration(bytes/leastBytesPerSecond) * time.Second
+	return time.Duration(bytes) * time.Second / leastBytesPerSecond
 }
 
 // A leader with this much proposed and not yet applied proposes no more, and

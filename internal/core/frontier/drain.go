@@ -20,6 +20,8 @@ const (
 	drainPatience = 2 * time.Second
 	// longestDrain keeps a third region that is merely slow from holding up the other two for good.
 	longestDrain = time.Minute
+	// drainNewsEvery is how often the regions tell each other how far they are.
+	drainNewsEvery = 25 * time.Millisecond
 )
 
 // drain is the state of one origin's writes.

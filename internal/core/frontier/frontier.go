@@ -56,7 +56,10 @@ type Tracker struct {
 	told                news
 	shardsNews          bool
 	toldAt, refreshedAt time.Duration
-	pace                pace
+	// drainNews means that a drain has got further since toldAllAbroadAt.
+	drainNews       bool
+	toldAllAbroadAt time.Duration
+	pace            pace
 
 	seat seat
 }
@@ -198,7 +201,10 @@ func (t *Tracker) Tick() {
 	}
 	draining := t.tickDrains() || t.leaps.ready != 0
 	refresh := t.peers.Beat(refreshEvery) != t.refreshedAt
-	if !t.Untold() && !refresh {
+	// A drain's news goes to all the aggregators abroad. Once a round, that would take much of a thin link from the drain itself.
+	t.drainNews = draining && (t.drainNews || t.Untold())
+	toAllAbroad := refresh || t.drainNews && t.clock.Since(t.toldAllAbroadAt) >= drainNewsEvery
+	if !t.Untold() && !toAllAbroad {
 		return
 	}
 	aggregators := t.choose(t.members)
@@ -207,8 +213,11 @@ func (t *Tracker) Tick() {
 	if refresh {
 		t.findStopped(aggregating)
 	}
-	if !t.due(aggregating) && !refresh {
+	if !t.due(aggregating) && !toAllAbroad {
 		return
+	}
+	if toAllAbroad {
+		t.drainNews, t.toldAllAbroadAt = false, t.clock.Elapsed()
 	}
 	sharing := aggregating && !refresh && t.sharesOut(aggregators)
 	for index, member := range t.members {
@@ -220,7 +229,7 @@ func (t *Tracker) Tick() {
 	for _, other := range t.region.Others() {
 		changed := t.frontier[other] != t.told.frontier[other] || t.wanted[other] != t.told.wanted[other] ||
 			t.needed[t.region] != t.told.needed[t.region]
-		if aggregating && (refresh || draining) {
+		if aggregating && toAllAbroad {
 			for _, id := range t.chooseAbroad(other) {
 				t.tell(id, false)
 			}

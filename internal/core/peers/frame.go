@@ -23,6 +23,8 @@ const (
 	Frontier
 	Directory
 	Probes
+	// Bulk carries other channels' messages in fragments, from version.Sixth on. It stays within this package.
+	Bulk
 )
 
 // Address is a channel of one shard.

@@ -81,6 +81,7 @@ func (p *Peers) Tick(complaint string) {
 	for _, id := range quiet {
 		p.ping(id)
 	}
+	p.tickBulk()
 }
 
 func (p *knowledge) tick(complaint string) {

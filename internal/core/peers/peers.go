@@ -2,7 +2,8 @@
 //
 // It packs all messages for one peer into one frame per flush, and delivers
 // each at most once, to the boot of the peer that it was meant for. Messages
-// may be lost or reordered, but none comes later than LongestDelay. When a link is down it sends through a node that is
+// may be lost or reordered, but none comes later than LongestDelay after it left. Large ones for another region
+// first wait for room on the link (bulk.go). When a link is down it sends through a node that is
 // linked with both ends, and it takes a peer that stays deaf for one that is silent. So nothing above it has to know of
 // a single cut link, or of one that works only one way.
 //
@@ -64,6 +65,11 @@ type Peers struct {
 	inbox         inbox
 	spacing       Spacing
 
+	bulky      []topology.NodeID // those for which bulk waits or is on its way
+	spareBulk  []byte            // an earlier message's storage
+	assemblies []assembly
+	owed       []acknowledgement
+
 	condition   condition
 	refreshedAt time.Duration
 	loadedAt    time.Duration // see NoteLoad
@@ -81,6 +87,9 @@ type conversation struct {
 	hurriedAt  time.Duration // the same, once it has something urgent
 	spare      []byte        // the last frame's storage
 	bulkUntil  time.Duration // while that may be large
+
+	bulk  bulkSender
+	heard uint64 // the latest of this node's frames that it had got when it sent a message
 
 	orders    []order // of its latest boots
 	overtaken bool    // its latest message came after one that it had sent later
@@ -202,6 +211,7 @@ func (p *Peers) flush(abroadToo bool) {
 
 func (p *Peers) transmit(to topology.NodeID) {
 	other := &p.conversations[to]
+	p.acknowledge(to)
 	frame := slices.Grow(other.outbox.Bytes, paceSize+timeSize+(len(p.all)+7)/8) // for the pace, the time and the links
 	other.outbox.Bytes = nil
 	other.keepStorage(frame, p.clock.Elapsed())

@@ -22,6 +22,7 @@ type Parcel struct {
 	lane           int // the sender's
 	version        version.Number
 	echo           time.Duration
+	heard          uint64
 	messages       []byte
 }
 
@@ -44,7 +45,7 @@ func (p *Peers) Receive(frame []byte, deliver DeliverFunc) error {
 	if !due {
 		return nil
 	}
-	parcel := Parcel{h.from, h.fromBoot, h.sequence, h.lane, h.version, h.echo, messages}
+	parcel := Parcel{h.from, h.fromBoot, h.sequence, h.lane, h.version, h.echo, h.heard, messages}
 	p.handOver(&parcel)
 	return p.unpack(&parcel, deliver)
 }
@@ -58,6 +59,7 @@ func (p *Peers) unpack(parcel *Parcel, deliver DeliverFunc) error {
 	other := &p.conversations[parcel.From]
 	other.overtaken = other.orderOf(parcel.boot).note(parcel)
 	other.late = p.clock.Since(parcel.echo) > LongestStep
+	other.heard = max(other.heard, parcel.heard)
 	for messages := parcel.messages; len(messages) > 0; {
 		address, body, rest, ok := cutMessage(messages)
 		if !ok {
@@ -67,7 +69,13 @@ func (p *Peers) unpack(parcel *Parcel, deliver DeliverFunc) error {
 		if !p.alone() && p.shared.LaneOf(address) != p.lane {
 			continue
 		}
-		if err := deliver(parcel.From, address, body); err != nil {
+		var err error
+		if address.Channel == Bulk {
+			err = p.receiveBulk(parcel, address.Shard, body, deliver)
+		} else {
+			err = deliver(parcel.From, address, body)
+		}
+		if err != nil {
 			return err
 		}
 	}

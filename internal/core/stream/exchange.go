@@ -117,6 +117,8 @@ type remote struct {
 	reportedAt time.Duration
 	heardAt    time.Duration // the same, but moving on while it dozes
 	returnedAt time.Duration // when it was first heard after a silence
+	// suppliedAt is when it last sent any of its own stream, which shows it to be there while its reports are held up.
+	suppliedAt time.Duration
 	flows      [hlc.Regions]flow
 	// keepUntil is how long all that it lacks is kept, whatever the bound, for the sake of a copy.
 	keepUntil time.Duration
@@ -138,6 +140,7 @@ func New(config Config) *Exchange {
 	e.region = config.Cluster.Nodes[e.Peers.Self()].Region
 	e.source = transfer.Source{Clock: e.Clock, Store: e.State, PageBytes: 4 * e.ChunkBytes, Freeze: e.freezeTable, Send: e.sendPage}
 	e.source.Allowance = &e.Disk.Allowance
+	e.source.Ship, e.source.Passed = e.shipPage, e.Peers.Passed
 	return e
 }
 
@@ -170,6 +173,9 @@ func (e *Exchange) heard(region hlc.Region) bool {
 	r := &e.remotes[region]
 	return r.term != 0 && e.Clock.Since(r.heardAt) < silentAfter
 }
+
+// hasJustReturned reports whether a silence has ended so lately that its region may have yet to hear the others.
+func (e *Exchange) hasJustReturned(r *remote) bool { return e.Clock.Since(r.returnedAt) <= silentAfter }
 
 // Flowing returns the regions whose streams are reaching this one, if this replica leads. A stream
 // that is waiting for room in its window, or has nothing to carry, still counts. This region is
@@ -292,12 +298,14 @@ func (e *Exchange) Receive(from topology.NodeID, body []byte) error {
 		if batch := regional.DecodeBatch(r); !batch.Readable() {
 			r.Fail()
 		} else if r.Err() == nil && e.active() && !e.awaitsVetting(region) {
+			e.noteSupply(region, batch.Origin)
 			e.onBatch(&e.remotes[region], batch)
 		}
 	case spanMessage:
 		if part := regional.DecodeSpanPart(r); !part.Readable() {
 			r.Fail()
 		} else if r.Err() == nil && e.active() && !e.awaitsVetting(region) {
+			e.noteSupply(region, part.Origin)
 			e.onSpanPart(&e.remotes[region], part)
 		}
 	case pageRequestMessage:
@@ -312,6 +320,12 @@ func (e *Exchange) Receive(from topology.NodeID, body []byte) error {
 		r.Fail()
 	}
 	return r.Err()
+}
+
+func (e *Exchange) noteSupply(sender, origin hlc.Region) {
+	if sender == origin {
+		e.remotes[sender].suppliedAt = e.Clock.Elapsed()
+	}
 }
 
 // Horizon returns a time such that every region shows all writes up to it, and

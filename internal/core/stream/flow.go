@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
@@ -16,8 +16,10 @@ const (
 	// region must have before its frontier can leap, or to reach an account after an
 	// unclean recovery of the strong log. Both end at a fixed point in the stream, and wait on
 	// that region's disk. What has been sent and not yet committed there always counts.
+	// How much may be on the link at once is for package peers to say.
 	windowChunks = 16
-	resendAfter  = 500 * time.Millisecond
+	// resendAfter is how long a region's reports must show nothing of what has had time to reach it.
+	resendAfter = 500 * time.Millisecond
 )
 
 // WindowBytes returns the size of that window.
@@ -28,18 +30,23 @@ type flow struct {
 	sent       hlc.Timestamp
 	draining   bool // the last batch left more to send
 	unrevealed []shipment
+	// doubted means that the region has been silent since some of what it lacks was sent. No more is, until that has shown or is known to be lost.
+	doubted    bool
 	progressAt time.Duration // when the region last received more, or was owed nothing
 	revealedAt time.Duration // when it last revealed more, or had nothing left to
 	// committingAt is when it last said that more of the stream, in batches or in spans, was on its way into its log.
 	committingAt time.Duration
 	// pausedUntil is when the Pace allows the next chunk of a backlog.
 	pausedUntil time.Duration
-	spans       spanFlow
+	// latest is the last batch or part of a span. The next is not made until it has left.
+	latest peers.Shipment
+	spans  spanFlow
 }
 
 type shipment struct {
 	last hlc.Timestamp
 	size int
+	peers.Shipment
 }
 
 func (f *flow) acknowledge(before, after holding, newLeader bool, now time.Duration) {
@@ -51,23 +58,36 @@ func (f *flow) acknowledge(before, after holding, newLeader bool, now time.Durat
 	}
 	f.unrevealed = slices.DeleteFunc(f.unrevealed, func(s shipment) bool { return s.last <= after.taken() })
 	if newLeader || after.Fenced != before.Fenced { // a fence has stopped all that was on its way
+		f.latest = peers.Shipment{}
 		f.rewind(after.Closed, now)
 	}
 }
 
 // rewind goes back to what the region is known to have.
 func (f *flow) rewind(closed hlc.Timestamp, now time.Duration) {
-	f.sent, f.progressAt = closed, now
+	f.sent, f.progressAt, f.doubted = closed, now, false
 	f.unrevealed = slices.DeleteFunc(f.unrevealed, func(s shipment) bool { return s.last > closed })
 }
 
-// patience is how long a region that has the stream up to closed may go without receiving more, before it is sent that again.
-func (f *flow) patience(closed hlc.Timestamp) time.Duration {
+// rewindIfLost judges by the report that has just come, since silence says nothing of what a region has.
+func (e *Exchange) rewindIfLost(r *remote, origin hlc.Region) {
+	f, closed, now := &r.flows[origin], r.streams[origin].Closed, e.Clock.Elapsed()
 	next := slices.IndexFunc(f.unrevealed, func(s shipment) bool { return s.last > closed })
-	if next < 0 {
-		return resendAfter
+	switch {
+	case f.sent <= closed:
+	case next >= 0 && !e.Peers.Passed(f.unrevealed[next].Shipment):
+		f.progressAt = now
+	case f.doubted && !r.committing[origin], e.isOverdue(r, origin, f.progressAt):
+		if next >= 0 {
+			e.Counters["stream windows resent"]++
+		}
+		f.rewind(closed, now)
 	}
-	return resendAfter + consensus.TimeToCarry(f.unrevealed[next].size)
+}
+
+// isOverdue reports whether a region should by its latest report have shown more of a stream, if nothing was lost.
+func (e *Exchange) isOverdue(r *remote, origin hlc.Region, progressAt time.Duration) bool {
+	return r.reportedAt-max(progressAt, r.flows[origin].committingAt) > resendAfter+e.Peers.RoundTrip(r.node)
 }
 
 func (f *flow) windowUsed() (size int) {
@@ -90,7 +110,7 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 	r, now := &e.remotes[region], e.Clock.Elapsed()
 	for origin := range hlc.Region(hlc.Regions) {
 		theirs, f := r.streams[origin], &r.flows[origin]
-		if f.sent <= theirs.Closed || now-max(f.progressAt, f.committingAt) > f.patience(theirs.Closed)+e.Peers.RoundTrip(r.node) {
+		if f.sent <= theirs.Closed {
 			f.rewind(theirs.Closed, now)
 		}
 		retainedAfter, last, _ := e.Machine.Retained(origin)
@@ -106,6 +126,15 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 		if origin != e.region && !theirs.wanted || f.sent < retainedAfter || !newRound && !f.draining {
 			continue
 		}
+		// A region that has just returned asks for relays only until it has heard their origin too.
+		relayed := origin == e.region.Third(region)
+		if f.doubted || relayed && e.hasJustReturned(r) && e.heard(origin) && e.isLong(origin, theirs) {
+			continue
+		}
+		if f.latest.Waits() {
+			e.sentBacklog = e.sentBacklog || f.draining
+			continue
+		}
 		closed := e.Machine.Position(origin).Closed
 		if origin == e.region {
 			// Closing time costs the other region a commit, so do it only to show something, or a new epoch.
@@ -117,16 +146,22 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 		// A window that the core itself read from the disk would hold up every request on the node.
 		if f.sent < closed && f.windowUsed() < e.WindowBytes() && now >= f.pausedUntil && !e.Machine.Fetching(origin, f.sent, 2*e.ChunkBytes) {
 			batch, last := e.Machine.ReadBatch(origin, theirs.Position, f.sent, closed, e.ChunkBytes)
+			f.latest = e.sendBulk(r.node, batchMessage, batch.Encode)
 			if f.sent, f.draining = batch.Closed, batch.Closed < closed; last != 0 {
-				f.unrevealed = append(f.unrevealed, shipment{last, len(batch.Records)})
+				f.unrevealed = append(f.unrevealed, shipment{last, len(batch.Records), f.latest})
 			}
-			if origin == e.region.Third(region) {
+			if relayed {
 				e.Counters["batches relayed"]++
 			}
 			if f.draining {
 				e.noteBacklogSent(f, len(batch.Records), batch.Closed.Sub(batch.After))
 			}
-			e.send(r.node, batchMessage, batch.Encode)
 		}
 	}
+}
+
+// isLong reports whether a region may lack more than a chunk of a stream.
+func (e *Exchange) isLong(origin hlc.Region, theirs holding) bool {
+	_, last, size := e.Machine.Retained(origin)
+	return last > theirs.Closed && size > uint64(e.ChunkBytes)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -186,6 +187,14 @@ func (e *Exchange) onPage(page transfer.Page) {
 
 func (e *Exchange) freezeTable(ready func(transfer.Frozen)) {
 	e.freeze(func(machine transfer.Frozen) { ready(regional.ForCopy(machine)) })
+}
+
+func (e *Exchange) shipPage(to topology.NodeID, page transfer.Page) peers.Shipment {
+	if to == e.Peers.Self() {
+		e.sendPage(to, page)
+		return peers.Shipment{}
+	}
+	return e.sendBulk(to, pageMessage, page.Encode)
 }
 
 func (e *Exchange) sendPage(to topology.NodeID, page transfer.Page) {

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -22,10 +23,18 @@ const (
 )
 
 func (e *Exchange) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
-	e.Peers.Send(to, e.address, func(w *wire.Writer) {
+	e.Peers.Send(to, e.address, kind.before(encode))
+}
+
+func (e *Exchange) sendBulk(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) peers.Shipment {
+	return e.Peers.SendBulk(to, e.address, kind.before(encode))
+}
+
+func (kind messageKind) before(encode func(*wire.Writer)) func(*wire.Writer) {
+	return func(w *wire.Writer) {
 		w.Byte(byte(kind))
 		encode(w)
-	})
+	}
 }
 
 // report is a region's committed state, as its leader tells it.
@@ -124,7 +133,8 @@ func (e *Exchange) ownReport() report {
 // wantsRelay reports whether another region's stream must come from the third.
 func (e *Exchange) wantsRelay(origin hlc.Region) bool {
 	source := &e.remotes[origin]
-	return !e.heard(origin) || source.reconciling() ||
+	supplies := source.term != 0 && source.suppliedAt > 0 && e.Clock.Since(source.suppliedAt) < silentAfter
+	return !e.heard(origin) && !supplies || source.reconciling() ||
 		source.streams[origin].retainedAfter > e.Machine.Position(origin).Closed
 }
 
@@ -156,25 +166,29 @@ func (e *Exchange) onReport(from topology.NodeID, sequence uint64, theirs report
 	if theirs.term != r.term {
 		e.askAgain()
 	}
-	if !e.heard(region) {
+	newLeader, returned := theirs.term != r.term, !e.heard(region)
+	if returned {
 		r.returnedAt = now
 	}
-	newLeader := theirs.term != r.term || !e.heard(region)
 	for origin := range r.flows {
 		f := &r.flows[origin]
+		f.doubted = f.doubted || returned
 		f.acknowledge(r.streams[origin], theirs.streams[origin], newLeader || theirs.question != r.question, now)
 		if theirs.committing[origin] {
 			f.committingAt = now
 		}
 	}
 	r.report, r.sequence, r.node, r.reportedAt, r.heardAt = theirs, sequence, from, now, now
+	for origin := range hlc.Region(hlc.Regions) {
+		e.rewindIfLost(r, origin)
+	}
 	if theirs.reconciling() {
 		r.claim.settled, r.settled = 0, 0 // its disks may have gone back to before it had settled so far
 	}
 	if theirs.wantsCopy {
 		r.keepUntil = now + keepForCopy
 	}
-	if newLeader && e.reported.term == e.term {
+	if (newLeader || returned) && e.reported.term == e.term {
 		e.sendReport(region)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/span"
@@ -44,10 +44,15 @@ type spanFlow struct {
 	sent, taken int // blocks
 	inFlight    []spanShipment
 	progressAt  time.Duration // when the region last took more, or the flow went back
+	repeating   bool          // it went back, and the region has taken nothing since
+	carriedAt   time.Duration // when the link was last carrying the part that the region needs next, for the first time
 	reading     bool          // blocks to relay are on their way from the disk
 }
 
-type spanShipment struct{ endBlock, size int }
+type spanShipment struct {
+	endBlock, size int
+	peers.Shipment
+}
 
 // forgo leaves the stream to its batches for a while.
 func (f *spanFlow) forgo(now time.Duration) {
@@ -87,7 +92,7 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 		return e.restsForCopy(r, origin) || now-f.hopefulAt < leapGrace
 	}
 	patience := spanPatience + e.stalledAfter(region)
-	hopeless := now-max(f.hopefulAt, r.flows[origin].committingAt) > patience || f.setbacks > mostSetbacks
+	hopeless := now-max(f.hopefulAt, f.carriedAt, r.flows[origin].committingAt) > patience || f.setbacks > mostSetbacks
 	if hopeless || origin == e.region && e.chainCrawls(region) {
 		e.Counters["spans given up"]++
 		f.forgo(now)
@@ -122,7 +127,7 @@ func (e *Exchange) restsForCopy(r *remote, origin hlc.Region) bool {
 
 // expectsTarget reports whether a region has just come back, so far behind that it is about to ask for spans.
 func (e *Exchange) expectsTarget(r *remote) bool {
-	if e.Clock.Since(r.returnedAt) > silentAfter || r.reconciling() {
+	if !e.hasJustReturned(r) || r.reconciling() {
 		return false
 	}
 	return e.isFarBehind(r.streams[e.region].Position, e.Machine.Position(e.region), e.Machine.LastWrite(e.region))
@@ -159,15 +164,21 @@ func (e *Exchange) nextBlock(r *remote, offered *regional.Span) (block int, due 
 	if f.id != offered.ID || taken > f.taken {
 		f.hopefulAt = now
 		f.progressAt = now
+		f.repeating = false
 	}
 	if f.id == offered.ID && taken < f.taken {
 		f.setbacks++
 	}
 	f.taken = taken
 	f.inFlight = slices.DeleteFunc(f.inFlight, func(s spanShipment) bool { return taken > 0 && s.endBlock <= taken })
-	lost := len(f.inFlight) > 0 &&
-		now-max(f.progressAt, r.flows[offered.Origin].committingAt) > resendAfter+consensus.TimeToCarry(f.inFlight[0].size)+e.Peers.RoundTrip(r.node)
+	if len(f.inFlight) > 0 && !e.Peers.Passed(f.inFlight[0].Shipment) {
+		if f.progressAt = now; !f.repeating {
+			f.carriedAt = now
+		}
+	}
+	lost := len(f.inFlight) > 0 && e.isOverdue(r, offered.Origin, f.progressAt)
 	if lost {
+		f.repeating = true
 		e.Counters["span windows resent"]++
 	}
 	if f.id != offered.ID || lost || len(f.inFlight) == 0 {
@@ -180,7 +191,8 @@ func (e *Exchange) nextBlock(r *remote, offered *regional.Span) (block int, due 
 	for _, shipped := range f.inFlight {
 		windowUsed += shipped.size
 	}
-	if now < r.flows[offered.Origin].pausedUntil {
+	waits := r.flows[offered.Origin].latest.Waits()
+	if e.sentBacklog = e.sentBacklog || waits; waits || now < r.flows[offered.Origin].pausedUntil {
 		return f.sent, false
 	}
 	// A span with no blocks is sent as one empty part.
@@ -207,9 +219,10 @@ func (e *Exchange) sendSpanPart(r *remote, offered regional.Span, blocks [][]byt
 	part := regional.SpanPart{Span: offered, Fenced: r.streams[offered.Origin].Fenced, First: f.sent}
 	part.Content = blocks[:count]
 	f.sent += count
-	f.inFlight = append(f.inFlight, spanShipment{f.sent, size})
+	shipped := e.sendBulk(r.node, spanMessage, part.Encode)
+	r.flows[offered.Origin].latest = shipped
+	f.inFlight = append(f.inFlight, spanShipment{f.sent, size, shipped})
 	e.noteBacklogSent(&r.flows[offered.Origin], size, part.Took())
-	e.send(r.node, spanMessage, part.Encode)
 }
 
 // chainCrawls reports whether batches would be quicker than the chain that a region is being sent. Each link is merged only

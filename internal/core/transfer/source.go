@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -49,6 +50,9 @@ type Source struct {
 	// Freeze calls back, now or later, with a view that the source will close.
 	Freeze func(func(Frozen))
 	Send   func(topology.NodeID, Page)
+	// Ship, unless nil, takes the place of Send for a page that has rows. That page is not sent again until it has Passed.
+	Ship   func(topology.NodeID, Page) peers.Shipment
+	Passed func(peers.Shipment) bool
 	// Allowance is shared by all the node's sources. If it is nil, no page is sent unasked.
 	Allowance *Allowance
 
@@ -68,6 +72,8 @@ type session struct {
 	reading bool
 	serial  uint64 // of the latest request
 	ahead   sentAhead
+	latest  Request        // answered or not
+	shipped peers.Shipment // the last page
 }
 
 // Serve answers a request.
@@ -88,7 +94,7 @@ func (s *Source) open(from topology.NodeID, request Request) {
 	}
 	opened := &session{
 		id: request.Session, receiver: from, usedAt: s.Clock.Elapsed(), openedAt: s.Clock.Elapsed(),
-		asked: &request, serial: request.Serial, ahead: sentAhead{allowance: s.Allowance},
+		asked: &request, latest: request, serial: request.Serial, ahead: sentAhead{allowance: s.Allowance},
 	}
 	s.sessions = append(s.sessions, opened)
 	s.Freeze(func(frozen Frozen) {
@@ -107,10 +113,15 @@ func (s *Source) serveWithin(open *session, request Request) {
 		return
 	}
 	open.serial = request.Serial
-	if open.asked != nil && bytes.Equal(open.asked.From, request.From) {
+	repeated := bytes.Equal(open.latest.From, request.From)
+	onlySlow := repeated && open.asked == nil && open.latest.Skip == request.Skip && s.Ship != nil && !s.Passed(open.shipped)
+	if onlySlow || repeated && open.asked != nil {
 		s.Send(open.receiver, Page{Request: Request{Session: open.id, Stalled: true, From: request.From}})
 	}
-	open.asked = &request
+	if onlySlow {
+		return
+	}
+	open.asked, open.latest = &request, request
 	onItsWay := open.ahead.note(request)
 	if onItsWay {
 		open.asked = nil
@@ -132,17 +143,25 @@ func (s *Source) answer(to *session) {
 		piece := page.piece(to.asked.Skip, mostBytes)
 		to.asked = nil
 		if piece.Rest > 0 {
-			s.Send(to.receiver, piece)
+			s.ship(to, piece)
 		} else {
 			s.sendAndReadOn(to, piece)
 		}
 	}
 }
 
+func (s *Source) ship(to *session, page Page) {
+	if s.Ship == nil {
+		s.Send(to.receiver, page)
+	} else {
+		to.shipped = s.Ship(to.receiver, page)
+	}
+}
+
 // sendAndReadOn sends the page that was ready, or its last piece.
 func (s *Source) sendAndReadOn(to *session, page Page) {
 	to.ready = nil
-	s.Send(to.receiver, page)
+	s.ship(to, page)
 	if len(page.Next) > 0 {
 		s.readLater(to, Request{Session: to.id, From: page.Next})
 	} else {

@@ -6,6 +6,7 @@
 // send some of the following pages unasked, which keeps a long link full (window.go).
 // The source reads in the background, and holds at most the page that it expects
 // to send next. An end that waits for its own disk says so, lest the other take it for dead.
+// So does a source that is asked again for a page which is still on its way.
 package transfer
 
 import (
@@ -35,7 +36,7 @@ type Request struct {
 	Session uint64
 	// Opens is set in the request for a session's first page.
 	Opens bool
-	// Stalled, in a request or a page, says only that its sender is waiting for its disk.
+	// Stalled, in a request or a page, says only that its sender is waiting for its disk or for the link.
 	Stalled bool
 	From    []byte
 	// Skip is how many bytes of the page's rows have come in earlier pieces.

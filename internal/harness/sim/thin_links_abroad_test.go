@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -37,8 +36,7 @@ func (s scene) limitLinksAbroad(bytesPerSecond int) (lift func()) {
 // The writes take half of a link, so the other half could carry the backlog in as long as the cut has lasted.
 func TestRegionsCatchUpAfterAShortCutOverLinksThatAreHalfUsed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A212", "us is still behind")
-	const cut, valueBytes, every = 10 * time.Second, 10_000, 160 * time.Millisecond
+	const cut, valueBytes, every = 10 * time.Second, 100_000, 160 * time.Millisecond
 	stageWith(t, 1, withShards(3, 3), func(s scene) {
 		s.Sleep(4 * time.Second)
 		defer s.limitLinksAbroad(2 * valueBytes * int(time.Second/every))()
@@ -52,7 +50,7 @@ func TestRegionsCatchUpAfterAShortCutOverLinksThatAreHalfUsed(t *testing.T) {
 			if index < hlc.Regions {
 				for count := 0; !ended; count++ {
 					s.Go(func() {
-						s.visit(hlc.Region(index)).ask(eventual, fmt.Sprint("SET k", index, ":", count%100, " ", value))
+						s.visit(hlc.Region(index)).ask(eventual, fmt.Sprint("SET k", index, ":", count%10, " ", value))
 					})
 					s.Sleep(every)
 				}
