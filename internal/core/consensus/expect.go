@@ -37,8 +37,8 @@ func (v *fetchVigil) hear(now time.Duration, foreseen int) {
 	*v = fetchVigil{heardAt: now, lookedAt: now, foreseen: foreseen}
 }
 
-// hopes reports whether to go on waiting for so many fetches. DiskDelay is how long a write to the log now takes.
-func (v *fetchVigil) hopes(now time.Duration, foreseen, fetches int, heartbeat, diskDelay time.Duration) bool {
+// hopes reports whether to go on waiting.
+func (v *fetchVigil) hopes(now time.Duration, foreseen int, heartbeat time.Duration) bool {
 	const longestInQueue = 20 * time.Second // after a cut, each of a lane's logs may have 2,000 keys in it
 	// No fetch can end while the core is busy with a long event, so that is not the disk's silence.
 	v.silence += min(now-v.lookedAt, heartbeat)
@@ -47,10 +47,9 @@ func (v *fetchVigil) hopes(now time.Duration, foreseen, fetches int, heartbeat, 
 		v.foreseen = foreseen
 		v.silence = 0
 	}
-	// To give up costs a read in the core for each key, so a disk's hiccup is no reason to if there are many.
-	// Nor is the usual delay of one that is swamped, as in a heal. The core would wait as long for each.
-	const delays = 8
-	patience := max(heartbeat, min(time.Duration(fetches)*time.Millisecond+delays*diskDelay, time.Second))
+	// To give up costs a read in the core for each key, one at a time. On a machine that is short of processors or
+	// of disk, those would be as slow as the fetches, and would put it further behind with every entry.
+	const patience = time.Second
 	return v.silence < patience && now-v.heardAt < longestInQueue
 }
 
@@ -127,7 +126,7 @@ func (g *Group) awaitsKeys(entry *raftpb.Entry) bool {
 		wait.index = entry.GetIndex()
 		wait.rounds = 0
 	} else if *wait.fetches > 0 {
-		return wait.vigil.hopes(g.Clock.Elapsed(), g.Foreseen(), *wait.fetches, g.config.Heartbeat, g.Peers.DurableTrip(g.self))
+		return wait.vigil.hopes(g.Clock.Elapsed(), g.Foreseen(), g.config.Heartbeat)
 	}
 	return wait.rounds < mostKeyRounds && g.sendForKeys(entry)
 }

@@ -18,9 +18,9 @@ import (
 const (
 	// quorumCheckBeats is how often a leader checks that a majority still answers.
 	quorumCheckBeats = 6
-	// A leader stops sending to a follower with this much unacknowledged.
-	mostInFlightMessages = 2048
-	mostInFlightBytes    = 16 << 20
+	// A leader stops sending to a follower with this much unacknowledged. A regional log's round trips are short.
+	mostInFlightMessages                         = 2048
+	mostInFlightBytes, mostRegionalInFlightBytes = 16 << 20, 4 << 20
 	// A follower ignores further entries while this many writes wait for its disk,
 	// or one has waited this long. Each message that it takes meanwhile, even a
 	// repeated one, keeps a whole frame in memory.
@@ -28,7 +28,8 @@ const (
 	// longestWrite lets a slow disk that works finish the sync under way and then the write's own. Entries
 	// that were turned away meanwhile would have to be sent again, and cost their commit a third sync.
 	longestWrite = 3 * time.Second
-	// It also does while it is behind in applying and holds this much, since entries stay in memory until then.
+	// Entries stay in memory until they are applied. A follower that holds this much of them acknowledges no more, so
+	// its leader stops after one window. If it ignored them, the leader would read and send that window for every chunk taken.
 	mostCachedBytes = 8 << 20
 )
 
@@ -75,7 +76,7 @@ func (g *Group) runRaft(state *raftpb.HardState) {
 		MaxSizePerMsg:             uint64(g.ChunkBytes),
 		MaxCommittedSizePerReady:  uint64(16 * g.ChunkBytes),
 		MaxInflightMsgs:           mostInFlightMessages,
-		MaxInflightBytes:          mostInFlightBytes,
+		MaxInflightBytes:          uint64(g.window()),
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	if err != nil {
@@ -150,8 +151,23 @@ func (g *Group) onRaft(from topology.NodeID, e envelope) {
 	g.step(message)
 }
 
+func (g *Group) window() int {
+	if g.regional() {
+		return mostRegionalInFlightBytes
+	}
+	return mostInFlightBytes
+}
+
+// backedUp bounds what a follower holds, however many leaders send it a window each.
 func (g *Group) backedUp() bool {
-	return g.writes.backedUp(g.Clock.Elapsed()) || g.Applying() && g.log.CachedBytes() > mostCachedBytes
+	return g.writes.backedUp(g.Clock.Elapsed()) || g.holdsUnapplied(mostCachedBytes+2*g.window())
+}
+
+func (g *Group) holdsUnapplied(bytes int) bool { return g.Applying() && g.log.CachedBytes() > bytes }
+
+// withholds reports whether a message would only invite more entries. Raft asks for it again at every heartbeat.
+func (g *Group) withholds(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject() && g.holdsUnapplied(mostCachedBytes)
 }
 
 func (g *Group) sendRaft(message *raftpb.Message) {
@@ -170,7 +186,7 @@ func (g *Group) sendRaft(message *raftpb.Message) {
 		return
 	}
 	// Two voters that have been cut off together may have been struck, and whatever they committed would be lost.
-	if g.Peers.CastAway() {
+	if g.Peers.CastAway() || g.withholds(message) {
 		return
 	}
 	if g.repeatsAcknowledgement(message) || g.commitIsEvident(message) {

@@ -77,7 +77,7 @@ func (d *drive) Scan(span disk.Span, order disk.Order, visit func(key, value []b
 // ReadLater implements disk.Store. Other events come both before the read and between it and done.
 func (d *drive) ReadLater(read, done func()) {
 	w := d.boot.machine.world
-	usual := w.SyncTime + d.boot.machine.DiskDelay
+	usual := w.SyncTime + d.boot.machine.DiskDelay + d.boot.machine.ReadDelay
 	d.reading++
 	w.After(w.Between(0, 2*usual), func() {
 		before := d.scanned

@@ -40,6 +40,8 @@ type Machine struct {
 	DiskDelay time.Duration
 	// StateDelay is added to those of the state store alone.
 	StateDelay time.Duration
+	// ReadDelay is added to each read in the background.
+	ReadDelay time.Duration
 	// Lanes, unless zero, is how many the node has from its next start. Otherwise each start draws a number.
 	Lanes int
 	release
