@@ -119,6 +119,8 @@ test("what is stored is shown as text, never run", async (t) => {
 test("the hottest key is shown as text, with each shard's leaders and where a slow request's time went", async (t) => {
   const page = await open(t, url);
   await page.getByLabel("Level", { exact: true }).selectOption("STRONG");
+  // Each second lists only its slowest strong read, which could otherwise be that of the test before.
+  await page.waitForTimeout(1500);
   await page.getByLabel("Command").fill(`MGET ${"<img/src=x>\u202e ".repeat(500)}`);
   await page.keyboard.press("Enter");
   await sees(page, "#hot-keys tbody tr:first-child", '"<img/src=x>\\u202e"');
