@@ -71,6 +71,23 @@ We suppose that the one thread lost its processor, and so gave even a small node
 
 **The limit of 10 µs is missed.** Of about 26 that are left, 9 are the call, 2 the nap, and the rest is spread thin, mostly misses of the processor's cache. The call's share falls as the rate rises.
 
+## Reads for each fetch
+
+With all of that, the fleet's busiest node was bound by its disk, at 1.55 reads a fetch. We suspected the filters. Scaffolding then counted the reads by kind of key, on one node with about nine runs in a table.
+
+| reads for a fetch | before | after |
+| --- | --- | --- |
+| a plain value, with the filters' wrong claims | 1.01 to 1.03 | the same |
+| a key that does not exist | 0.03 | the same |
+| a thread | 1.8 to 2.2 | 1.6 |
+| a cart | 4.3 to 4.4 | 1.03 |
+| all | 1.55 to 1.77 | 1.05 |
+
+A cart had a row in each checkpoint that had changed it, and a search read them all. Now a table that has outgrown its cache saves a collection of up to 1 KiB whole, if it has it whole.
+The head counts the rows, so a search stops when one run has that many. Neither half would gain much alone. The figures took a minute to settle, as the carts were written again.
+
+It costs up to 1 KiB for each changed collection in a checkpoint, which we did not measure apart. No format changes. A thread is written without its old entries, so it mostly stays scattered, as does any larger collection.
+
 ## How often the cache misses
 
 `BenchmarkMisses` plays a fleet node's traffic on real arenas: three lanes, 75 MiB, 25,000 reads and as many writes a second. It gives 27,500 fetches a second, where the fleet had 27,000.
@@ -89,4 +106,4 @@ It showed something that we had not looked for. The cache was divided equally am
 Lending gains as much as [spreading the clients](spread-clients.patch), without sending writes and recent tokens by way of a follower. It also serves a hot shard, and reads that other nodes forward.
 
 **A wrong guess** was that keys which are read once, or only written, push out the popular ones. They do, but cleverer admission saves 2 to 6% of the misses, and costs large sessions a quarter more.
-With so flat a tail, most misses are of keys that no cache of this size would keep.
+Nor are unsaved keys the trouble: checkpoints five times as often save 1 to 4% of the reads' misses. With so flat a tail, most misses are of keys that no cache of this size would keep.

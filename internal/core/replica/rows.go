@@ -21,7 +21,8 @@ var Layout = disk.Layout{
 		}
 		return len(rowKey) - len(name)
 	},
-	Family: func(name []byte) int { return len(name) - table.ElementNameSize(name) },
+	Family:    func(name []byte) int { return len(name) - table.ElementNameSize(name) },
+	RowsAfter: table.RowsAfter,
 }
 
 // Queue implements disk.Queue for the state store.

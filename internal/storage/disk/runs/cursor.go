@@ -113,6 +113,19 @@ func (c *cursor) nextInBlock() bool {
 	return false
 }
 
+// rowsLeftInBlock counts those that an ascending cursor has yet to give, but for deletions. It reads nothing, and moves nothing.
+func (c *cursor) rowsLeftInBlock() (count int) {
+	ahead := &c.window.walker
+	ahead.start(c.rows.rest)
+	ahead.name = append(ahead.name, c.rows.name...)
+	for ahead.next() && bytes.Compare(ahead.name, c.wanted.to) < 0 {
+		if !ahead.deleted {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *cursor) beginBlock() error {
 	rows, err := c.window.next()
 	if err != nil {

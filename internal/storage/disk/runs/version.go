@@ -179,6 +179,10 @@ func (v *version) scanFamily(t *table, span disk.Span, asked query, visit func(k
 	if !found || s.rows.deleted || !visit(span.Start, s.rows.value) {
 		return s.rows.err == nil
 	}
+	// Rows that no newer run mentions are current. So if one run has as many as the family, the older ones have only dead rows.
+	if open := s.rows.open; len(open) == 1 && v.layout.RowsAfter != nil && open[0].rowsLeftInBlock() == v.layout.RowsAfter(s.rows.value) {
+		unopened = 0
+	}
 	for position := range unopened {
 		s.rows.include(t.runs, position, asked)
 	}
