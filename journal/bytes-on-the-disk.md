@@ -39,10 +39,11 @@ These are MB a second on one node, in `shop` at 400,000. Its users write about 4
 | sectors' checksums, and padding to 4 KiB, at 900 commits a second | 2.3 | 2.2 | 1.8 |
 | checkpoints | 4.1 | 4.1 | about 3: each changed row once |
 | Pebble: the streams' queues 0.1, the queue of deletions 0.3, `ONCE` ids 0.55, and their compactions | 0.9 | 0.9 | 0.3 |
-| merges of runs, in the first five minutes | 5.8 | 0 | 0 |
+| merges of runs, before a table is merged whole | 5.8 | 0 | 0 |
 | **for each byte of a user's** | **5.2** | **3.4** | **2.2** |
 
-After five minutes, waste has the tables merged whole. That writes the live data once in about ten minutes, which is 1 to 3 MB a second more.
+The padding after the change is reckoned for as many commits; on a busy host there were 530 a second, and it was 1.4. After five minutes, waste has the tables merged whole.
+By our reckoning that writes the live data once in about ten minutes, which is 1 to 3 MB a second more. With the wait cut to 45 s, it wrote 2.
 A value is hardly ever written in the stream's queue, since that is trimmed before a checkpoint.
 
 ## What we changed
@@ -50,10 +51,32 @@ A value is hardly ever written in the stream's queue, since that is trimmed befo
 | change | its own gain in bytes | its cost |
 | --- | --- | --- |
 | **Merges yield sooner and further.** A commit is late from 3 ms on a quick disk. Merges that no reader needs fall to 1 MiB a second, and speed up by half for each overdue run. Pebble's do too. | Large: 303 to 142 MiB/s. `shop`: 202 to 153. The work is put off, and not saved. | Beside a late log, a fifth of garbage takes up to ten minutes more to go. |
-| **Checkpoints pile up** to 40 in a store that fits in memory and is not searched. | It saves the first tier's merge, which was all of the merging in five minutes. | After a restart, a cold key costs up to 32 more probes of filters for a minute. A table may have about 640 MiB more on the disk. |
+| **Checkpoints pile up** to 40 in a store that fits in memory and is not searched. | It saves the first tier's merge, which was all of the merging in these runs. Large: 142 to 113 MiB/s, together with the next row. | After a restart, a cold key costs up to 32 more probes of filters for a minute. A table may have about 640 MiB more on the disk. |
 | **The log compresses entries** with S2, from version 6. | Entries shrink by 22% in `shop`, and 7% in large, though no value compresses. | S2 does 700 MB a second on them, so about 1% of a core. Earlier releases cannot open the log. |
 
 A store that has outgrown its cache, or is searched 2,000 times a second, merges as it did. It only gives way sooner, down to the old least pace.
+
+## The tail after the changes is not known
+
+The host was busy in all but one of the second set of runs. The p99 then follows the cores that the host takes, so these runs show bytes and not latency.
+Commits were late anyway, so merges were at their least pace more often than they would be on a quiet host.
+
+| run | cores that the host took | disk, MiB/s | write p99 of each ten seconds, ms |
+| --- | --- | ---: | --- |
+| `shop`, no change | 0 | 202 | 7.6, 10.8, 11.3, 12.3, 10.7, 17.0, 15.6 |
+| `shop`, only yielding | 0 for 25 s, then up to 8 | 153 | 7.3, 7.4, 21.6, 37.4, 17.9, 14.3, 16.9 |
+| `shop`, all, with whole merges after 45 s | 4 to 12 for 75 s, then mostly 0 to 2 | 135 | 146, then 19 to 39 for 80 s, then 12.9, 11.8, 18.8 |
+| large, only yielding | 2 to 6 | 142 | 11.2, 14.1 |
+| large, all | 3 to 13 | 113 | 40.4, 14.7 |
+| heavy, all | 4 to 8 | 232 | 18.7, 20.6, 18.9 |
+
+No request failed, and no answer was wrong. Heavy now stays under the disk's rate, and had half its earlier p99 although the host was busy. **No run showed the aim of 10 ms.**
+
+## What stands in the way
+
+- A value is still written twice on each node, in the log and in a checkpoint. That is nearly all of heavy's 232 MiB a second. To write it once, runs would have to point into the log's segments.
+- Each region publishes a strong outcome and streams it to the others, so a hold can be in a node's logs four times.
+- A new segment is filled before it is used. A ring that grows, as after a minute of idleness, writes each byte twice, and unpaced. With the longer ring of the trial below, the worst second's p99 rose from 8 to 14 ms meanwhile.
 
 ## What did not help
 

@@ -65,3 +65,5 @@ A node must write about 15 MB a second for its logs and checkpoints at this rate
 which now takes 175 bytes for the average write, and rarer checkpoints of hot keys. The first changes a format. With a disk for each node, as a real cluster has, the question does not arise.
 
 The second lane stays. With free syncs it held every window, and one lane had missed even in runs of 10 s.
+
+[A later page](bytes-on-the-disk.md) counts these bytes again, and cuts them.
