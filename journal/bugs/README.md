@@ -534,6 +534,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [N18: A leader that was short of processor time passed for healthy](N18-starved-leader.md)
 - [N29: A region that was catching up could win a strong log](N29-strong-lead-won-in-a-heal.md)
 - [T11: The tests that changed with version 6](T11-changed-tests.md)
+- [T12: The tests that changed with the work on speed](T12-changed-tests.md)
 - [V41: One stopped shard gets PARTIAL requests refused](V41-partial-beside-a-stopped-shard.md)
 - [A400: A slow receiver lost its span for good](A400-spans-given-up-for-good.md)
 - [A600: A follower that is slow to apply swamps its neighbours' disks](A600-slow-follower-fed-many-times.md)

@@ -49,11 +49,14 @@ type flavour struct {
 	maxWrites int
 }
 
+// mostExactIncrements keeps a total below 2⁵³. A strong increment may be sent as a script, whose numbers are doubles, as in Redis.
+const mostExactIncrements = 27
+
 var flavours = []flavour{
 	{value, weakOnly, 30}, {value, mixed, 30}, {value, strongOnly, 40},
 	{cart, weakOnly, 30}, {cart, mixed, 30},
 	{thread, weakOnly, 16}, {thread, mixed, 16},
-	{tally, weakOnly, 30}, {tally, mixed, 30}, {reset, weakOnly, 30}, {reset, mixed, 30},
+	{tally, weakOnly, 30}, {tally, mixed, mostExactIncrements}, {reset, weakOnly, 30}, {reset, mixed, mostExactIncrements},
 	{stock, strongOnly, 40}, {views, weakOnly, 200},
 }
 
