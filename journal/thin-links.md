@@ -33,6 +33,14 @@ Three more things were needed, each of which showed only once the others worked.
 - During a drain the frontier's news went to every aggregator abroad once a round. With its frames that took 330 kB/s of each link, and now takes 160.
 - A strong log's followers were sent 16 MiB at once, and a probe again at every heartbeat. With strong writes as the load, four times what was owed crossed the link.
 
+## Measurements
+
+In the simulator's grid (0.8 to 3 MB/s, 25 to 60% used, round trips of 10 to 250 ms) the regions caught up in 1.2 to 2.0 times what the spare rate needs, and sent 99 to 119% of what was owed. No strong write failed in the two regions that stayed.
+
+**On processes the aim has not been shown.** Nine nodes and their proxies shared three cores of a machine with a load average of 150 to 260, on links of 20 Mbit/s. In four runs, the last with all of this page's changes, the regions were still 13 to 32 s behind
+after 24 to 36 s, where the spare rate needs 15. The links mostly carried 11 to 19 Mbit/s, and there were 200 to 270 elections in each run that counted them. The two regions that stayed answered 95 to 100% of their strong requests.
+Those elections left up to 10 MB of useless batches in the queue, which are now withdrawn. No run was made on a quiet machine. Under the same crowding the old code filled the links with repeats, so the pacing leaves a part of them unused there. The drain of a fast link was compared only once, on the same crowded cores: about 12 s, against about 8 before.
+
 ## Wrong guesses
 
 - That a step added to every rate would make shares equal at no cost. On a link of 1 Mbit/s it kept a queue of 3 s, which the senders then took for the way's length.
@@ -43,4 +51,4 @@ Three more things were needed, each of which showed only once the others worked.
 - A new sender begins at 1 MiB/s, and doubles about once a round trip. So on a fast link its first 10 MiB take about half a second longer than before.
 - Nothing is paced within a region, nor are a strong log's new entries.
 - Pings, reports and the frontier's news take 30 to 160 kB/s of each link between regions of three machines, whatever its rate.
-- The link rests between one leap and the next, so a heal that takes many short leaps is slower than batches would be.
+- The link rests between one leap and the next, so a heal that takes many short leaps is [slower than batches would be](bugs/A401-leaps-over-thin-links.md).

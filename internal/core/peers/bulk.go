@@ -54,6 +54,17 @@ func (p *Peers) Passed(s Shipment) bool {
 	return s.sequence == 0 || s.sequence <= p.conversations[s.to].heard
 }
 
+// Withdraw drops what has yet to leave of a message that is of no more use. It then counts as lost.
+func (p *Peers) Withdraw(s Shipment) {
+	if !s.Waits() {
+		return
+	}
+	b := &p.conversations[s.to].bulk
+	b.waiting = slices.DeleteFunc(b.waiting, func(m *bulkMessage) bool { return m == s.bulk })
+	b.waitingBytes -= len(s.bulk.body)
+	s.bulk.body = nil
+}
+
 // Latest returns the shipment of the message that Send has just queued for a peer.
 func (p *Peers) Latest(to topology.NodeID) Shipment {
 	if int(to) >= len(p.all) {

@@ -134,6 +134,23 @@ func TestBulkTakesNeitherPausesNorALongerWayForAFullLink(t *testing.T) {
 	}
 }
 
+func TestWithdrawnBulkHoldsUpNothing(t *testing.T) {
+	l, sizes := newThinLink(t, 1_000_000, 20*time.Millisecond), []int{}
+	l.deliver = func(_ topology.NodeID, _ peers.Address, body []byte) error {
+		sizes = append(sizes, len(body))
+		return nil
+	}
+	stale := l.send(0, make([]byte, 10_000_000))
+	l.send(0, make([]byte, 50_000))
+	l.nodes[us].Withdraw(stale)
+	for end := l.now + time.Second; l.now < end; {
+		l.step()
+	}
+	if !slices.Equal(sizes, []int{50_000}) || !l.nodes[us].Passed(stale) {
+		t.Errorf("messages of %v bytes arrived, or the withdrawn one is still awaited", sizes)
+	}
+}
+
 func TestBulkArrivesWholeAndInOrderOrNotAtAll(t *testing.T) {
 	for seed := range uint64(20) {
 		const shards, messages = 3, 60

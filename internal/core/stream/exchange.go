@@ -157,6 +157,7 @@ func (e *Exchange) active() bool {
 		return false
 	}
 	if e.term != e.Group.Term() {
+		e.withdrawAll()
 		e.tickDeposed()
 		e.tenure = tenure{term: e.Group.Term(), startedAt: e.Clock.Elapsed(), question: e.Random.Uint64() | 1}
 	}
@@ -219,6 +220,7 @@ func (e *Exchange) Tick() {
 	e.resumeFreezes()
 	e.markAsides()
 	if !e.active() {
+		e.withdrawAll()
 		e.tickDeposed()
 		return
 	}

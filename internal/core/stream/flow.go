@@ -49,7 +49,8 @@ type shipment struct {
 	peers.Shipment
 }
 
-func (f *flow) acknowledge(before, after holding, newLeader bool, now time.Duration) {
+func (e *Exchange) acknowledge(f *flow, before, after holding, newLeader bool) {
+	now := e.Clock.Elapsed()
 	if after.Closed > before.Closed {
 		f.progressAt = now
 	}
@@ -58,8 +59,17 @@ func (f *flow) acknowledge(before, after holding, newLeader bool, now time.Durat
 	}
 	f.unrevealed = slices.DeleteFunc(f.unrevealed, func(s shipment) bool { return s.last <= after.taken() })
 	if newLeader || after.Fenced != before.Fenced { // a fence has stopped all that was on its way
-		f.latest = peers.Shipment{}
+		e.Peers.Withdraw(f.latest)
 		f.rewind(after.Closed, now)
+	}
+}
+
+// withdrawAll is for the end of a term. On a full link, the next leader's batches would wait behind this one's.
+func (e *Exchange) withdrawAll() {
+	for _, region := range e.region.Others() {
+		for origin := range hlc.Regions {
+			e.Peers.Withdraw(e.remotes[region].flows[origin].latest)
+		}
 	}
 }
 
@@ -122,6 +132,10 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 		}
 		if e.shipSpans(region, origin) {
 			continue
+		}
+		if origin != e.region && !theirs.wanted && f.latest.Waits() { // it comes from its origin again
+			e.Peers.Withdraw(f.latest)
+			f.rewind(theirs.Closed, now)
 		}
 		if origin != e.region && !theirs.wanted || f.sent < retainedAfter || !newRound && !f.draining {
 			continue

@@ -173,7 +173,7 @@ func (e *Exchange) onReport(from topology.NodeID, sequence uint64, theirs report
 	for origin := range r.flows {
 		f := &r.flows[origin]
 		f.doubted = f.doubted || returned
-		f.acknowledge(r.streams[origin], theirs.streams[origin], newLeader || theirs.question != r.question, now)
+		e.acknowledge(f, r.streams[origin], theirs.streams[origin], newLeader || theirs.question != r.question)
 		if theirs.committing[origin] {
 			f.committingAt = now
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -51,6 +52,13 @@ func TestEveryKindOfCatchingUpSharesAThinLink(t *testing.T) {
 		h.adjust = func(shape *Shape) { adjust(new(thinHeal), shape) }
 		t.Run(name, h.play)
 	}
+}
+
+// Few keys are written twice, so a span is no smaller than its batches.
+func TestAHealByLeapsOverThinLinksEnds(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A401", "the regions are behind")
+	thinHeal{1_000_000, 50, 80 * time.Millisecond, 20_000, 300, eventual, func(shape *Shape) { shape.Limits.SpanWrites = 20 }}.play(t)
 }
 
 func (h thinHeal) play(t *testing.T) {
@@ -129,7 +137,7 @@ func (h thinHeal) play(t *testing.T) {
 		caughtUp := s.Until(2*needed+promptly, inStep)
 		took := s.Now() - healedAt
 		owed := int(float64(usual) * (cut + took).Seconds())
-		t.Logf("caught up in %v of %v needed, sent %d%% of what was owed, slowest strong write %v", took, needed, 100*carried/owed, slowest)
+		fmt.Fprintf(t.Output(), "caught up in %v of %v needed, sent %d%% of what was owed, slowest strong write %v\n", took, needed, 100*carried/owed, slowest)
 		s.expect(caughtUp, "the regions are behind after %v, and the spare rate needs %v", took, needed)
 		s.expect(carried < owed*5/4, "%d bytes were sent where %d were owed", carried, owed)
 		ended, draining = true, false
