@@ -35,11 +35,12 @@ Three more things were needed, each of which showed only once the others worked.
 
 ## Measurements
 
-In the simulator's grid (0.8 to 3 MB/s, 25 to 60% used, round trips of 10 to 250 ms) the regions caught up in 1.2 to 2.0 times what the spare rate needs, and sent 99 to 119% of what was owed. No strong write failed in the two regions that stayed.
+In the simulator's grid (0.8 to 3 MB/s, 25 to 60% used, round trips of 10 to 250 ms) the regions caught up in 1.2 to 1.9 times what the spare rate needs, and sent 97 to 119% of what was owed. No strong write failed in the two regions that stayed.
 
-**On processes the aim has not been shown.** Nine nodes and their proxies shared three cores of a machine with a load average of 150 to 260, on links of 20 Mbit/s. In four runs, the last with all of this page's changes, the regions were still 13 to 32 s behind
+**On processes the aim has been shown only once.** Nine nodes and their proxies shared three cores of a machine with a load average of 150 to 260, on links of 20 Mbit/s. In four runs the regions were still 13 to 32 s behind
 after 24 to 36 s, where the spare rate needs 15. The links mostly carried 11 to 19 Mbit/s, and there were 200 to 270 elections in each run that counted them. The two regions that stayed answered 95 to 100% of their strong requests.
-Those elections left up to 10 MB of useless batches in the queue, which are now withdrawn. No run was made on a quiet machine. Under the same crowding the old code filled the links with repeats, so the pacing leaves a part of them unused there. The drain of a fast link was compared only once, on the same crowded cores: about 12 s, against about 8 before.
+Those elections left up to 10 MB of useless batches in the queue, which are now withdrawn. Gentler cuts, shorter pauses and a wider window followed. In their one run, at a load average near 110, the regions caught up in 25 to 28 s, and the two that stayed answered every strong request.
+No run was made on a quiet machine. Under the same crowding the old code filled the links with repeats, so the pacing of those four runs left a part of them unused. The drain of a fast link was compared only once, on the same crowded cores: about 12 s, against about 8 before.
 
 ## Wrong guesses
 

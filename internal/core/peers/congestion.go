@@ -24,7 +24,7 @@ const (
 
 	// A sender that keeps a queue cannot tell it from the way's own length. So all such senders stop together, once in each
 	// drainPeriod of the hybrid clock, for long enough to empty it.
-	drainPeriod, longestPause = 2 * time.Second, 500 * time.Millisecond
+	drainPeriod, longestPause = 2 * time.Second, 250 * time.Millisecond
 
 	unmeasured = time.Duration(math.MaxInt64)
 )
@@ -116,7 +116,7 @@ func (c *congestion) wasFull(now time.Duration) bool { return now-c.fullAt < ful
 func (c *congestion) adjust(received float64, open bool, now time.Duration) {
 	m := &c.measure
 	// A change shows only after a trip and an interval. To make up the whole difference in that time would overshoot.
-	gain := max(1+float64(targetQueue-(m.queue+c.queue)/2)/float64(2*(c.trip.value()+interval)), 0.6)
+	gain := max(1+float64(targetQueue-(m.queue+c.queue)/2)/float64(2*(c.trip.value()+interval)), 0.8)
 	switch {
 	case open:
 		c.rate = max(c.rate, 2*received)
@@ -148,7 +148,7 @@ func (c *congestion) allows(flyingBytes int, clock *hlc.Clock) bool {
 	// The window stops a sender that hears nothing. It leaves room for both ways' queues, or for a busy machine's pauses.
 	slack := 6 * targetQueue
 	if c.wasFull(now) {
-		slack /= 2
+		slack -= targetQueue
 	}
 	return now >= c.nextAt && flyingBytes < min(c.bytesIn(c.trip.value()+slack), mostWindowBytes)
 }
@@ -160,7 +160,7 @@ func (c *congestion) endPeriod(now time.Duration) {
 	if c.delay.value()-before > targetQueue { // what seemed a queue has outlasted a pause, and so was a longer way
 		c.rate = max(c.rate, slices.Max(c.provenBefore[:]))
 	} else if lately := now - drainPeriod/2; c.calmAt < lately && c.measuredAt > lately {
-		c.nextAt, c.pausedAt = max(c.nextAt, now+min(c.queue+calmQueue, longestPause)), now
+		c.nextAt, c.pausedAt = max(c.nextAt, now+min(min(c.queue, c.measure.queue)+calmQueue, longestPause)), now
 	}
 	c.provenBefore = [...]float64{c.proven, c.provenBefore[0], c.provenBefore[1]}
 }

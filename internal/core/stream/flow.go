@@ -133,11 +133,12 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 		if e.shipSpans(region, origin) {
 			continue
 		}
-		if origin != e.region && !theirs.wanted && f.latest.Waits() { // it comes from its origin again
+		unwanted := origin != e.region && !theirs.wanted
+		if unwanted && f.latest.Waits() { // it comes from its origin again
 			e.Peers.Withdraw(f.latest)
 			f.rewind(theirs.Closed, now)
 		}
-		if origin != e.region && !theirs.wanted || f.sent < retainedAfter || !newRound && !f.draining {
+		if unwanted || f.sent < retainedAfter || !newRound && !f.draining {
 			continue
 		}
 		// A region that has just returned asks for relays only until it has heard their origin too.
