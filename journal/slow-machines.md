@@ -78,6 +78,17 @@ In all twelve, `status` named the machine and `CLUSTER SLOTS` left it out.
 
 Regions of twelve were tried only in the simulator, with a thin link.
 
+On a quiet 32-core machine, nine nodes took 300,000 requests a second by `--route-by-shard`, while the leader of `us` was stopped for 16 ms of every 20. These are three alternating runs of 8 s,
+from 4 s after the fault, with no other change between the builds. They include the slow machine's own clients.
+
+| | before | after |
+| --- | --- | --- |
+| failed | 1,710, 0, 0 | 0, 0, 0 |
+| a causal read's p99, ms | 84, 42, 41 | 2, 2, 2 |
+| a causal write's p99, ms | 239, 88, 82 | 7, 8, 6 |
+| then 1,300,000 a second for 9 s, with no fault: elections | 0, 0, 0 | 0, 0, 0 |
+| and millions refused or failed | 3.4, 3.0, 2.3 | 2.9, 2.6, 2.1 |
+
 For the opposite fault, nine nodes on three cores and one busy disk were loaded with data as fast as they could take it. That takes about 17 s. These are three runs each, beside other work that varied.
 
 | | handovers |
@@ -93,5 +104,7 @@ In a large region, a benched machine's neighbours lead its shards for up to sixt
 
 ## What is left
 
-- A leader whose way abroad alone is thin keeps its leads.
+- A leader [whose way abroad alone is thin](bugs/A300-leader-with-a-thin-way-abroad.md) keeps its leads.
+- A machine that keeps over half of its processors, or one of two slow machines in a region of three, is not found slow.
+- A client of one node, or one that neither refreshes its routes nor sends `READONLY`, stays with a slow machine.
 - A slow machine still applies every write of its shards.

@@ -533,6 +533,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A212: After a short cut, half-used links filled with repeats](A212-thin-links-fill-with-repeats.md)
 - [N18: A leader that was short of processor time passed for healthy](N18-starved-leader.md)
 - [N29: A region that was catching up could win a strong log](N29-strong-lead-won-in-a-heal.md)
+- [A300: A leader whose way abroad alone is thin keeps its leads (open)](A300-leader-with-a-thin-way-abroad.md)
 - [T11: The tests that changed with version 6](T11-changed-tests.md)
 - [T12: The tests that changed with the work on speed](T12-changed-tests.md)
 - [V41: One stopped shard gets PARTIAL requests refused](V41-partial-beside-a-stopped-shard.md)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
@@ -228,6 +229,17 @@ func TestALeaderOnAThinLinkHurtsNobodyElse(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALeaderWhoseWayAbroadAloneIsThinHurtsNobodyElse(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A300", "us-1 still leads")
+	stageShop(t, 3, func(s *shop) {
+		slow := s.firstLeader()
+		s.open(shopLoad{50, 20_000}, slow)
+		s.thin(400_000, []*world.Machine{slow}, slices.Concat(s.in(eu), s.in(ap))) // a fifth of what its streams need
+		s.expectNoHarm(slow)
+	})
 }
 
 func TestAFollowerOnAThinLinkIsNamedAndDeposesNobody(t *testing.T) {
