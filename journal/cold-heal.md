@@ -54,6 +54,8 @@ No node was restarted. But two slow machines lost their shards' spans, so the re
 
 ## What is left
 
+This is as of those runs. [A later page](paced-heal.md) takes up the batches before a leap, and the pace of the fold.
+
 **The stall is gone, but a cold heal at full load is still slow. The returning region fails a quarter to a half of its requests meanwhile, and in two runs of four it did not catch up under load.**
 
 - A sender that has given up a span does not try again for that target. One such stream then keeps its whole region from leaping. [That has since been mended](bugs/A400-spans-given-up-for-good.md).

@@ -3,7 +3,7 @@
 ## The problem
 
 After [the reads had left the lanes](cold-heal.md), a heal into cold data still failed shoppers, even in regions that were never cut off ([A210](bugs/A210-cold-backlog-stalls-healthy-regions.md)).
-Every bound on catching up was in bytes or in milliseconds of a lane, and had been chosen for keys in memory. A write to such a key costs 2 µs. One to a cold key costs each of nine replicas a read.
+Every bound on catching up was in bytes or in milliseconds of a lane, and had been chosen for keys in memory. A write to a key in memory costs 2 µs. One to a cold key cost each of nine replicas a read.
 
 ## What was done
 
@@ -19,6 +19,70 @@ Every bound on catching up was in bytes or in milliseconds of a lane, and had be
 | During a fold, no further small leap follows one that gained little. | A leap that takes 5 s, for ever followed by another. This was only reasoned. |
 
 None changes what an entry does, so all hold at version 5.
+
+## What the hardware needs
+
+Ten minutes at 10,000 requests a second leave the returning region 350,000 writes, which merge to 34 MiB of spans on each node.
+
+| way | work for one replica before the writes show | least time |
+| --- | --- | --- |
+| replay | Up to 350,000 fetches. One cost 26 µs in the readers, and about 40 more in the lane. | 20 s of a core, and five times that on a slow machine |
+| leap | 34 MiB to store, at 7 ms for each. The senders' merges, 0.3 s for the target to settle, and a few round trips. | about 1 s, and 2 on a slow machine |
+
+**So the bottleneck was that no leap was tried.** No stream had 30,000 writes, though a node had twelve times that.
+
+## The results
+
+Each cut makes ten minutes' writes, with data about 20 times the caches. The generator checks each answer, and found none wrong. It did not audit the counts.
+"Failed" counts weaker requests that stayed in their region. A slow machine runs for 10 ms in every 50.
+
+    scripts/benchmarks catch-up --peak 10000 --flash 100 --cache-mib 5 --read-delay 500us --dev-flags='--shards 12' \
+        --calm-seconds 1 --prepare-seconds 3 --cut-seconds 33 --cut-speed 20 --after-seconds 16 \
+        --flags='--skip-books --items 70000 --users 70000 --zipf 0.7 --tick 1ms'    # and --slow-machines 2 --stop-writes
+
+The first table is from a quiet 32-core machine, on which each cluster had 16 cores. **Its folders were in memory,** with the delay in place of nine disks, so it says nothing of syncs or of writing spans.
+The later commit also has [loans](loans.md) and other work of the same day.
+
+| | abd96a35, one run | 89d20f1c, three runs |
+| --- | ---: | ---: |
+| load on: every level works everywhere after, s | 13.8 | 2.1; 2.1; 2.3 |
+| failed | 1,037 | 0; 0; 0 |
+| the worst second's causal p99, ms (7 or 8 before the cut) | 2,007 | 141; 152; 183 |
+| writes stopped, and two slow machines: every node has the last writes after, s | it had not ended when its time ran out | 3.5; 4.5; 3.4 |
+
+The second is from four crowded cores and one real disk, with six shards, 2,500 requests a second, `cache_mib = 4` and a delay of 1 ms.
+
+| | abd96a35, one run | the last row below, three runs |
+| --- | ---: | ---: |
+| load on: every level works everywhere after, s | 26.9, once the load had stopped | 5.3; 3.8; 6.0 |
+| failed, in the regions that were not cut off; in the other | 568; 1,007 | none in any |
+| writes stopped, and two slow machines: every node has the last writes after, s | 50.2 | 6.0; 3.5; 3.3 |
+
+Each row here is one run of that scene with the load on, and adds to the one above. The machine's load varied, so only large differences count.
+
+| code | every level worked after, s | failed, in the regions that were not cut off; in the other |
+| --- | ---: | ---: |
+| stints, and the hold on a backlog | 26.5 | 0; 186 |
+| cold backlogs leap sooner | first at 5.2, and for good at 20.9, when the fold ended | 2; 144 |
+| folds take turns by their time | 5.2 | 0; 0 |
+| one share for all of a lane's folds, with a delay of 4 ms | 4.2 | 0; 0 |
+
+## What went wrong on the way
+
+- **An early leap alone only moved the failures into the fold,** which ran flat out on a node that did not count as busy.
+- **The first turns kept a least speed for each shard,** of a step every 500 ms, and each span read 128 KiB of keys ahead. We ran that on the quiet machine's one real disk, at 20,000 a second, which the cut's writes had already
+  swamped: commits took 25 ms before the heal. Nine replicas of twelve shards then kept it swamped, leaders changed over 400 times, and the heal ended only after the load, at 26.6 s against 31.7 before. With two slow machines it was 33.2.
+  The least speed and most of the read-ahead were taken out. **That scene has not been run again.**
+- **A leader took its log for idle when all of the clients were at its followers.** A script with two slow followers found that.
+- **Batches that are held back first counted as being committed,** so that a lost part of a span would never have been sent again. That was found by reading, and has no test.
+
+## What is left
+
+- None of this has run on many machines, nor with spans of hundreds of mebibytes on a node.
+- With the load on and two slow machines in a region of three, those machines' own clients failed 71 and 303 times in 40 s, on the crowded cores. That was before the last row above. We did not check that they could serve their share with no heal.
+- Beside clients a fold now takes minutes where it took seconds. Meanwhile a cold key that is in a span costs a second read, and tombstones are not collected.
+- A step is 256 rows however long a read takes. With reads of 180 ms on both followers, a write there can still time out.
+- A busy lane still merges one span at a time, and merges early only from 30,000 writes. The core still reads a queue's chunk itself when it starts at a new place.
 
 ## Options that were not built
 

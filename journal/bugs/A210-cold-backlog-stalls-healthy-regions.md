@@ -14,7 +14,7 @@ and got `UNKNOWN` or `NOQUORUM`. Bare reads got `NOQUORUM`. The same writes with
 **Fix.** Each goes by what has been finished. A stream has one *stint* on its way to being revealed, which is 256 writes if the keys are cold, and a backlog enters the log only a stint ahead of what shows.
 A lane's folds take turns by the time that their steps really took. An old backlog of cold keys also goes by span from 1,875 writes on. [A heal at the pace of the replicas](../paced-heal.md) has the reasons and figures.
 
-**Cost.** No format changed. A cold backlog that goes by batches drains more slowly when nothing else wants the disk. At version 5 a sender may repeat batches that are only being held back.
+**Cost.** No format changed. A cold backlog that goes by batches drains more slowly when nothing else wants the disk, and a fold beside clients lasts several times as long. At version 5 a sender may repeat batches that are only being held back.
 
 **Tests.** `TestAWriteWaitsBehindLittleOfAColdBacklog`, in which the longest write took 1.7 and 1.8 s, and now takes 0.13 and 0.15. Also `TestAnOldBacklogOfColdKeysShowsBeforeTheyAreRead`
-and `TestARegionThatWasNotCutOffTakesWritesWhileItRevealsColdKeys`.
+and `TestARegionThatWasNotCutOffTakesWritesWhileItRevealsColdKeys`. For slow followers, there are `TestAFoldWaitsForTwoSlowFollowers` and `TestASpanDoesNotStopALogWhoseFollowersAreSlowToStoreIt`.
