@@ -66,8 +66,10 @@ func (e *Exchange) mayFold() bool {
 	return now >= c.turnAt
 }
 
-// awaitFoldTurn follows work that took so long. A fold that a copy or a long leap waits for has a least speed.
+// awaitFoldTurn follows work that took so long. A fold has a least speed if something waits for its end:
+// a copy, a redo, a key that its tombstones leave no room, or a long leap.
 func (e *Exchange) awaitFoldTurn(took time.Duration) {
-	awaited := len(e.awaitingFold) > 0 || e.repair.wanted || e.mayAim() && !e.fitsShortLeap()
+	repairs := len(e.awaitingFold) > 0 || e.repair.wanted || e.Machine.Redoing()
+	awaited := repairs || e.Machine.CollectionPresses() || e.mayAim() && !e.fitsShortLeap()
 	e.cursor.turnAt = e.Clock.Elapsed() + e.Pace.afterFoldStep(took, awaited, e.Clock.Elapsed())
 }
