@@ -79,7 +79,8 @@ Each row here is one run of that scene with the load on, and adds to the one abo
 ## What is left
 
 - None of this has run on many machines, nor with spans of hundreds of mebibytes on a node.
-- With the load on and two slow machines in a region of three, those machines' own clients failed 71 and 303 times in 40 s, on the crowded cores. That was before the last row above. We did not check that they could serve their share with no heal.
+- With the load on and two slow machines in a region of three, those machines' own clients failed 71 and 303 times in 40 s, on the crowded cores. That was before the last row above.
+  In one run of 89d20f1c none failed in 25 s, every level worked after 5.7 s, and the audit of the counts passed.
 - Beside clients a fold now takes minutes where it took seconds. Meanwhile a cold key that is in a span costs a second read, tombstones are not collected, erasure waits, and `CHANGES` gives the span's keys only as they are folded.
   A fold hurries for a repair, for a long leap, and for a key that has run out of room. It does not for the rest.
 - A step is 256 rows however long a read takes. With reads of 180 ms on both followers, a write there can still time out.
