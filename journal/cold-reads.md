@@ -107,3 +107,26 @@ Lending gains as much as [spreading the clients](spread-clients.patch), without 
 
 **A wrong guess** was that keys which are read once, or only written, push out the popular ones. They do, but cleverer admission saves 2 to 6% of the misses, and costs large sessions a quarter more.
 Nor are unsaved keys the trouble: checkpoints five times as often save 1 to 4% of the reads' misses. With so flat a tail, most misses are of keys that no cache of this size would keep.
+
+## All together
+
+One node had eight cores of a quiet 32-core machine, three lanes, 32 MiB for keys, and data that grew from 745 to 980 MiB. It answered 35,000 requests a second, for 10 s after 12 of warming:
+`test/large serve --items 400000 --cache-mib 32 --page-mib 0 --cores 1-8 --other-cores 9-31 --lanes 3 --shards 6 --rates 35000 --slow-disk 0 --warm-up 12s --duration 10s`.
+The two builds took turns on one folder. They differed only in that one had the loads, the loop, the lending and the whole collections turned off. No request failed.
+
+| | without | with |
+| --- | --- | --- |
+| cores | 4.04, 4.18, 4.59 | 3.33, 3.53, 3.36 |
+| MiB read a second | 105, 125, 147 | 101, 108, 112 |
+| causal read p50 / p99, ms | 2.0 / 5.0, 2.1 / 5.6, 2.7 / 6.5 | 2.6 / 5.8, 3.3 / 7.2, 3.3 / 7.1 |
+| causal write | 3.5 / 7.4, 3.8 / 8.4, 4.6 / 10.1 | 4.4 / 8.9, 5.1 / 10.2, 4.7 / 9.6 |
+| held | two of three | two of three |
+
+**The CPU fell by a fifth, and a read got 0.6 to 1.2 ms slower.** All lanes had clients here, and none was full, so this shows neither the lending nor the queues that loads avoid.
+The shared folder also blurs the whole collections: each build fetched carts that the other had written.
+
+## What stands in the way
+
+1. **The loop's delay is more than its nap explains.** At 32,000 fetches a second the first loop is probably full, so its rounds grow until 32 jobs wait. To pass jobs on sooner may mend that, and was not tried.
+2. **A fetch is still 2.6 times its limit,** and about half of all reads need one.
+3. **Writes, forwarded reads and bare pipelines still come to the leader's lane.**
