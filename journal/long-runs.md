@@ -67,3 +67,38 @@ which now takes 175 bytes for the average write, and rarer checkpoints of hot ke
 The second lane stays. With free syncs it held every window, and one lane had missed even in runs of 10 s.
 
 [A later page](bytes-on-the-disk.md) counts these bytes again, and cuts them.
+
+## Version 6 against version 5
+
+36e9715b alternated with version 6 on a quiet 32-core machine (EPYC), and both got version 6's script and generator. Rows are in the order of the runs. Times are in ms, as p50 / p99 / p99.9.
+Steal is the cores that the host took over a whole run, and late is the p99 of the generator's own delay. No request failed in the short runs, and no answer was wrong.
+
+### Short runs
+
+`scripts/benchmarks --rates 400000,600000 --seconds 10 load large-values`, without the step of 80,000 in `large-values`. Each three rows are one run.
+
+| commit | steal | load | weaker read | weaker write | strong p99 | late | requests per CPU-second | held |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 36e9715b | 0.67 | 400,000 | 1.0 / 4.7 / 8.4 | 5.8 / 14.8 / 20.0 | 133 | 2.4 | 22,830 | no |
+| 36e9715b | 0.67 | 600,000 | 1.2 / 6.3 / 11.5 | 6.7 / 17.4 / 26.6 | 136 | 3.0 | 31,192 | no |
+| 36e9715b | 0.67 | large, 120,000 | 0.7 / 3.9 / 11.8 | 5.5 / 41.0 / 56.1 | 180 | 1.3 | 8,334 | no |
+| d29fd7c7 | 0.23 | 400,000 | 0.9 / 3.7 / 7.2 | 4.9 / 12.5 / 17.5 | 131 | 1.8 | 22,177 | no |
+| d29fd7c7 | 0.23 | 600,000 | 1.1 / 5.4 / 9.9 | 6.3 / 14.7 / 21.5 | 135 | 2.5 | 31,008 | no |
+| d29fd7c7 | 0.23 | large, 120,000 | 0.7 / 2.4 / 4.7 | 3.6 / 7.4 / 11.8 | 119 | 1.1 | 7,803 | yes |
+| 36e9715b | 0.60 | 400,000 | 0.9 / 3.8 / 6.8 | 5.1 / 12.8 / 18.3 | 131 | 1.8 | 22,956 | no |
+| 36e9715b | 0.60 | 600,000 | 1.3 / 6.5 / 11.4 | 7.5 / 17.9 / 26.6 | 140 | 3.0 | 31,375 | no |
+| 36e9715b | 0.60 | large, 120,000 | 0.7 / 3.5 / 8.5 | 8.4 / 30.1 / 36.6 | 158 | 1.4 | 8,765 | no |
+| d29fd7c7 | 0.60 | 400,000 | 0.9 / 3.4 / 6.0 | 4.9 / 10.1 / 15.0 | 129 | 1.7 | 22,036 | no |
+| d29fd7c7 | 0.60 | 600,000 | 1.6 / 9.2 / 16.6 | 9.8 / 23.6 / 31.7 | 157 | 4.0 | 31,700 | no |
+| d29fd7c7 | 0.60 | large, 120,000 | 0.7 / 2.4 / 5.0 | 3.5 / 7.5 / 11.6 | 114 | 1.1 | 7,823 | yes |
+| 36e9715b | 0.10 | 400,000 | 0.8 / 2.8 / 4.8 | 4.5 / 8.7 / 12.4 | 127 | 1.4 | 22,449 | yes |
+| 36e9715b | 0.10 | 600,000 | 1.1 / 4.9 / 8.6 | 6.0 / 13.6 / 20.2 | 134 | 2.4 | 31,071 | no |
+| 36e9715b | 0.10 | large, 120,000 | 0.7 / 2.4 / 4.4 | 4.2 / 11.3 / 15.0 | 121 | 1.1 | 8,072 | no |
+| d29fd7c7 | 0.14 | 400,000 | 0.8 / 2.9 / 5.1 | 4.5 / 8.8 / 27.1 | 127 | 1.4 | 22,128 | yes |
+| d29fd7c7 | 0.14 | 600,000 | 1.2 / 6.4 / 12.2 | 6.9 / 16.9 / 24.7 | 140 | 2.8 | 30,591 | no |
+| d29fd7c7 | 0.14 | large, 120,000 | 0.7 / 2.3 / 4.5 | 3.4 / 6.7 / 11.7 | 115 | 1.0 | 7,907 | yes |
+
+Large values gained in every pair of runs, at about 6% more CPU. The host was quieter during version 6's runs of that mix: it took 0.16, 0.06 and 0.02 of a core, against 0.34, 0.69 and 0.04. So the last pair is the fairest.
+Version 5's first run of it also had six elections.
+
+`shop` gained nothing in short runs, which end before any merge. Version 5 had a write p99 of 6.9 to 7.5 at 400,000 when it was released, and 8.7 to 14.8 here, so only runs that alternate can be compared.
