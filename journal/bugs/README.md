@@ -477,6 +477,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [B3: One read of many sets stopped every node](B3-many-large-keys.md)
 - [B4: A scan listed keys that had expired since it began](B4-scan-listed-expired-keys.md)
 - [B5: A follower that changed region was refused](B5-follower-abroad-refused.md)
+- [B60: A cold read of a deleted key gave a token without the deletion](B60-cold-miss-forgot-its-deletion.md)
 - [S10: `MSETNX` behind a script answered 1 and wrote nothing, or half](S10-half-of-a-step.md)
 - [S11: Deleted elements stopped a script half way](S11-stopped-by-tombstones.md)
 - [S12: Refilling an expired set stopped all nine nodes](S12-refill-of-an-expired-key.md)

@@ -32,11 +32,11 @@ type posting struct {
 
 // Post brings up to date what loads rely on. Call it before telling readers of a change to Collected.
 func (t *Table) Post() {
-	if !t.Partial() || !t.open() {
-		return
-	}
-	latest := posting{t.durable, t.Collected}
-	if posted := t.posted.Load(); posted == nil || *posted != latest {
+	posted, latest := t.posted.Load(), posting{t.durable, t.Collected}
+	switch wanted := t.Partial() && t.open(); {
+	case !wanted && posted != nil: // it has been warmed, and the posting would grow stale
+		t.posted.Store(nil)
+	case wanted && (posted == nil || *posted != latest):
 		t.posted.Store(new(latest))
 	}
 }

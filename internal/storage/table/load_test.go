@@ -201,3 +201,30 @@ func TestLoadsBesideARunningCoreAreWholeAndCurrent(t *testing.T) {
 	}
 	reading.Wait()
 }
+
+func TestATableThatHasBeenWarmedAnswersNoLoadFromWhatItPostedWhileCold(t *testing.T) {
+	store := memory.New()
+	space, cache := disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(1<<20, table.Secrets{}, nil)
+	keys := table.Open(space, cache)
+	keys.Record([]byte("other")).Merge([]cell.Part{{Cell: cell.Cell{}.Set(cell.Author{Stamp: 1}, nil)}}, hlc.Vector{1})
+	batch := new(disk.Batch)
+	store.Write(batch, keys.Checkpoint(batch))
+	store.Sync(1)
+	keys.Close()
+
+	keys = table.Open(space, cache)
+	keys.Post()
+	for cache.Warm(store) {
+		store.Sync(store.Unsynced())
+	}
+	keys.Collected = hlc.Vector{7, 3}
+	keys.Post()
+	load := new(table.Load)
+	if keys.TryRead([]byte("dropped"), load.Record()); load.Wanted() {
+		load.Read(store)
+		keys.TryRead([]byte("dropped"), load.Record())
+	}
+	if found := load.Record(); !found.Missed() && found.Vector() != keys.Collected {
+		t.Errorf("a dropped key has the vector %v", found.Vector())
+	}
+}
