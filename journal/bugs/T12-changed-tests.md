@@ -13,3 +13,15 @@ A tally's increments are powers of four, and the 28th passes that bound.
 
 | test | what changed | the second reading |
 | --- | --- | --- |
+| `verify/traffic/keys.go` | As above. | Right, and as strict. |
+| `TestColdKeysAreNotReadInTheCore` | Borrowed keys count with fetched ones, to prove that the keys were cold. | As strict. Its limit on the core's reads is the same. |
+| `TestALogGivesUpOnItsKeysOnlyWhenTheDiskIsSilent` | A log waits a second, however few its keys. | As strict as the new rule allows. |
+| The test of too long an outage | It demands a refusal in a cut. | As strict as the new rule allows. |
+| `lockOutlastsReboot` | The clocks jump by five minutes, and not thirty. | Justified, but no test then noticed if the fastest clock was believed. |
+| The test of a range's price | It no longer demands what D60 mended. | Slightly looser than it had to be. |
+| R20's marked test | It is split, since one half now passes. | The marked half is as strict. The other did not check that `status` asks for its strike. |
+| The judge of expiry, and the checker's rule for `PERSIST` | Both were tightened. | Stricter. |
+| `TestRegionsCatchUpAfterAShortCutOverLinksThatAreHalfUsed` | Its link and values are ten times as large, since pings and reports nearly filled the old link. | See below. |
+| `runs/pace_test.go` | Merges beside a late log go at 1 MiB a second, and not 12. | See below. |
+| `test/console` | The test of slow requests first waits until an earlier strong read's second has passed. | It asserts the same. Its author wrote that. |
+| The tests of braids | They went with [the code](../braids.patch). | Not needed. |
