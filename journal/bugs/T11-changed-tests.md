@@ -23,8 +23,8 @@ Each was read by someone who had not written the change, unless its row says oth
 | `test/promises/README.md` | It names the scenarios on local disks, and says that two of them mount volumes. | It adds no allowance, and agrees with `local_disks.go`. |
 | `TestKeysThatMayHaveADeadlineWaitAfterAnOutageTooLongToBelieve` | In a cut it demanded that a write to a key with no TTL is served. It now demands a refusal, since that write [could be lost](D3a-one-slow-clock.md). | None yet. |
 | `lockOutlastsReboot`, in `sim` | Its clocks jump by five minutes past a lock of one, and not by thirty past ten. A jump of thirty is no longer believed, and has a passing test of its own. | None yet. |
-| R20's marked test | Its case of one disk at a time now passes, and has moved to `sim/redo_one_by_one_test.go`. | None yet. |
-| `TestATransactionSkipsRemovedScoresOnlyAFewTimes` | It demanded that pricing within a transaction counts nothing, which was [a bug](D60-pricing-changed-an-entrys-effort.md). Another test demands that outside one. | None yet. |
+| R20's marked test | Its case of one disk at a time now passes, and has moved to `sim/redo_one_by_one_test.go`. | It struck without checking that `status` asks for that. It now checks. |
+| `TestATransactionSkipsRemovedScoresOnlyAFewTimes` | It demanded that pricing within a transaction counts nothing, which was [a bug](D60-pricing-changed-an-entrys-effort.md). Another test demands that outside one. | **Looser than it had to be:** the exact count within a transaction went too. That is back. |
 
 ## The judge of expiry
 

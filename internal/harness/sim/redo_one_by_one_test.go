@@ -32,6 +32,7 @@ func TestWritesComeBackWithDisksThatReturnOneAtATime(t *testing.T) {
 					machine.Start()
 					s.Sleep(each.between)
 				}
+				s.expect(slices.Equal(s.awaitedDisks(), s.in(us)), "status asks for the disks of %v", s.awaitedDisks())
 				s.strikeEarlierDisks(s.in(us)...)
 				s.awaitRedo()
 				s.readsEverywhere([2]string{"GET cart", "new"}, [2]string{"GET since", "v"})

@@ -64,6 +64,10 @@ func TestATransactionSkipsRemovedScoresOnlyAFewTimes(t *testing.T) {
 
 	var tally table.Tally
 	trial.table.BeginTally(&tally)
+	if most := trial.table.Record([]byte("k")).MostScores(command.OrdinalOf(0), command.OrdinalOf(members)); most != members/keptOneIn {
+		t.Errorf("to price a range, it found %d members", most)
+	}
+	tally = table.Tally{}
 	var firstCharge int
 	for scan := range scans {
 		found := 0
