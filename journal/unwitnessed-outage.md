@@ -47,7 +47,7 @@ The first form went by the slowest clock for deadlines and for timestamps alike.
 So one slow clock lost writes ([D3a](bugs/D3a-one-slow-clock.md)), and so did an outage that was too long to believe. The rule now needs only that one clock in reach is right.
 
 - No lifetime ends before the slowest clock says so.
-- No write is stamped over 2 s before the fastest. It is refused instead.
+- No write is stamped over 2 s before the fastest. It is refused instead. A clock that was wrong before the outage has two readings, and [the later one counts here](bugs/D3b-clocks-set-right.md).
 - That refusal is needless if the frontier shows that both other regions go by the same time, and that all their writes have come. Every deadline is then known, and `evaluate.Doubtful` holds up just those keys.
   So a whole cluster that was off for hours, and lacks one machine, still takes writes.
 - One region's clocks often have one source. Alone they are believed only if they agree, and only for ten minutes. That has become safe, since an outage that is not believed no longer loses writes.

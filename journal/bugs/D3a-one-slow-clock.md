@@ -15,6 +15,7 @@ unless the region has all that the other two have written. `status` says so, and
 **Cost.** A region that is cut off takes no write after an outage of over ten minutes, or with one clock that is 2 s off.
 
 **What stays.** If every clock reads earlier than the disks, the region knows nothing of its outage, and serves with early timestamps.
+One clock that is under 2 s slow makes them early by that much. So does `trust-disks`, by what the clocks were off [before the outage](D3b-clocks-set-right.md).
 
 **Tests.** `TestAWriteAfterAnUnwitnessedOutageLastsIfOneClockIsRight`, `TestAWriteLastsAfterAnOutageTooLongToBelieve` and `TestFastClocksOfOneRegionEndNoLockIfTheyDifferOrClaimALongOutage`.
 `TestAWriteAfterAnUnwitnessedOutageLastsThoughEveryClockReadsBeforeIt` is expected to fail.

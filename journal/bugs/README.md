@@ -270,6 +270,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [D2: A disk whose reads hung went unnoticed](D2-hung-reads.md)
 - [D3: Local disks served with a time that was behind by the outage](D3-time-behind-by-an-outage.md)
 - [D3a: One slow clock has a rebooted region stamp its writes too early](D3a-one-slow-clock.md)
+- [D3b: A reboot that sets fast clocks right loses writes](D3b-clocks-set-right.md)
 - [D4: Files that were put back into a local disk's folder were believed](D4-files-put-back.md)
 - [D5: An absent region filled the others' small disks](D5-backlogs-filled-small-disks.md)
 - [D6: Small disks that plain writes had filled refused deletions](D6-small-disks-refused-deletions.md)

@@ -25,7 +25,7 @@ type recollection struct {
 	atStart  bounds // its wall clock when this process first read it
 }
 
-// timeBy returns the time as this machine alone would judge it, given its wall clock.
+// timeBy returns the earliest that the time can be as this machine alone would judge it, given its wall clock.
 func (r *recollection) timeBy(wall offset) offset {
 	if r.atStart.known { // the outage had ended then, so what the clock has gained since is none of it
 		wall = min(wall, r.atStart.high)

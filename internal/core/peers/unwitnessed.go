@@ -13,7 +13,8 @@ import (
 // between the slowest and the fastest. It leaves out those that read earlier than the disks, and so are surely wrong.
 //
 //   - No lifetime ends before the slowest clock says so, and only if the clocks are believed (testimony.believed).
-//   - No write gets a timestamp that is over clocksAgreeWithin before the fastest clock. It waits instead (node/outage.go).
+//   - No write gets a timestamp that is over clocksAgreeWithin before the latest that any clock can mean (latestByAnyClock).
+//     It waits instead (node/outage.go).
 //   - The node counts only once it serves, and has had time to hear whoever is in reach.
 //   - It stays unsure, so it gives the time to nobody, and takes it from the first witness.
 //
@@ -52,10 +53,10 @@ func (p *Peers) ServeUnwitnessed() {
 func (p *knowledge) countOutage(kept offset) (counted offset, behind bool) {
 	u := &p.time.unwitnessed
 	clocks := p.hearTestimony(kept - micros(clockSlack))
-	if clocks.credible == 0 || len(p.pollUptimes()) > 0 || p.time.operator.known {
+	if clocks.heard == 0 || len(p.pollUptimes()) > 0 || p.time.operator.known {
 		return kept, false
 	}
-	if clocks.slowest > kept && clocks.believed(kept) {
+	if clocks.believed(kept) && clocks.slowest > kept {
 		if u.shownAt == 0 {
 			u.shownAt = p.clock.Elapsed()
 		}
@@ -65,10 +66,23 @@ func (p *knowledge) countOutage(kept offset) (counted offset, behind bool) {
 			return kept, true
 		}
 	}
-	return kept, clocks.fastest-kept > micros(clocksAgreeWithin)
+	return kept, p.latestByAnyClock()-kept > micros(clocksAgreeWithin)
 }
 
-// testimony is what the machines that have been heard recall of the time. Only the credible ones count towards the rest.
+// latestByAnyClock returns the latest that the time can be if any clock in reach is right, or this machine's is as slow as it was.
+// What the machines recall is the earliest (timeBy). It leaves out what a clock had gained, though the reboot may have set it right,
+// and any step since its process started, though that may have too.
+func (p *knowledge) latestByAnyClock() offset {
+	latest := p.vitals.wall.low + max(0, p.time.recalled.wallLag)
+	for id := range p.all {
+		if theirs := p.all[id].wall; theirs.known {
+			latest = max(latest, theirs.low)
+		}
+	}
+	return latest
+}
+
+// testimony is the earliest that the time can be by each machine that has been heard. Only the credible ones count towards the rest.
 type testimony struct {
 	heard, credible  int
 	slowest, fastest offset

@@ -154,6 +154,23 @@ func TestFastClocksOfOneRegionEndNoLockIfTheyDifferOrClaimALongOutage(t *testing
 	}
 }
 
+// Clocks of several regions are believed though they differ, so only the choice of the slowest keeps the lock.
+func TestTheSlowestClockOfSeveralRegionsKeepsALockWhileAMachineIsAbsent(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, onLocalDisks, func(s scene) {
+		s.visit(us).gets(strong, "SET lock ann NX EX 60", "OK")
+		s.Sleep(2 * time.Second)
+		s.cutPower(s.Machines...)
+		setSkew(5*time.Minute, s.in(eu)[0])
+		setSkew(2*time.Minute, s.in(ap)[0])
+		s.restartAfter(5*time.Second, s.except(s.in(us)[:1]))
+		s.Sleep(8 * time.Second)
+		s.in(us)[0].Start()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(eu).gets(strong, "GET lock", "ann")
+	})
+}
+
 // One wrong clock among those of several regions stops no write, since no deadline is out of reach.
 func TestWritesGoOnBesideOneWrongClockIfNoRegionIsCutOff(t *testing.T) {
 	t.Parallel()
