@@ -21,7 +21,7 @@ A tally's increments are powers of four, and the 28th passes that bound.
 | The test of a range's price | It no longer demands what D60 mended. | Slightly looser than it had to be. |
 | R20's marked test | It is split, since one half now passes. | The marked half is as strict. The other did not check that `status` asks for its strike. |
 | The judge of expiry, and the checker's rule for `PERSIST` | Both were tightened. | Stricter. |
-| `TestRegionsCatchUpAfterAShortCutOverLinksThatAreHalfUsed` | Its link and values are ten times as large, since pings and reports nearly filled the old link. | See below. |
-| `runs/pace_test.go` | Merges beside a late log go at 1 MiB a second, and not 12. | See below. |
+| `TestRegionsCatchUpAfterAShortCutOverLinksThatAreHalfUsed` | Its link and values are ten times as large, since pings and reports nearly filled the old link. | The new form fails on the old code. The old form still fails, so it stays as the marked test of [A402](A402-links-of-one-megabit.md). |
+| `runs/pace_test.go` | Merges beside a late log go at 1 MiB a second, and not 12. | As strict. It gives exact rates for the new rule, in three more cases. |
 | `test/console` | The test of slow requests first waits until an earlier strong read's second has passed. | It asserts the same. Its author wrote that. |
 | The tests of braids | They went with [the code](../braids.patch). | Not needed. |

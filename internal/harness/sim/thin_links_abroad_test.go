@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -36,7 +37,18 @@ func (s scene) limitLinksAbroad(bytesPerSecond int) (lift func()) {
 // The writes take half of a link, so the other half could carry the backlog in as long as the cut has lasted.
 func TestRegionsCatchUpAfterAShortCutOverLinksThatAreHalfUsed(t *testing.T) {
 	t.Parallel()
-	const cut, valueBytes, every = 10 * time.Second, 100_000, 160 * time.Millisecond
+	catchUpOverHalfUsedLinks(t, 100_000, 10)
+}
+
+// Pings, reports and the frontier's news take most of what the writes leave of such a link.
+func TestRegionsCatchUpAfterAShortCutOverLinksOfOneMegabit(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A402", "us is still behind")
+	catchUpOverHalfUsedLinks(t, 10_000, 100)
+}
+
+func catchUpOverHalfUsedLinks(t *testing.T, valueBytes, keys int) {
+	const cut, every = 10 * time.Second, 160 * time.Millisecond
 	stageWith(t, 1, withShards(3, 3), func(s scene) {
 		s.Sleep(4 * time.Second)
 		defer s.limitLinksAbroad(2 * valueBytes * int(time.Second/every))()
@@ -50,7 +62,7 @@ func TestRegionsCatchUpAfterAShortCutOverLinksThatAreHalfUsed(t *testing.T) {
 			if index < hlc.Regions {
 				for count := 0; !ended; count++ {
 					s.Go(func() {
-						s.visit(hlc.Region(index)).ask(eventual, fmt.Sprint("SET k", index, ":", count%10, " ", value))
+						s.visit(hlc.Region(index)).ask(eventual, fmt.Sprint("SET k", index, ":", count%keys, " ", value))
 					})
 					s.Sleep(every)
 				}
