@@ -1,5 +1,7 @@
 # Where the time goes
 
+This page is of version 5. [Raising the fleet's ceiling](fleet-ceiling.md) has the same table for version 6, beside version 5 on the same machines.
+
 ## The question
 
 With all nodes on one machine, they share processors, a disk and loopback. They cannot lose their power or their disk apart, and a region that is cut off leaves its

@@ -162,3 +162,5 @@ The heal now writes about 12 GiB, and ends before the disk slows.
 That work cannot be paced.
 
 The later runs with the load on are in [the page on the heal](../heal.md#ten-minutes), with [a regression and its mend](../heal.md#the-regression-was-in-pebble).
+
+With version 6, [36 machines caught up in about 11 s under load](../fleet-ceiling.md#a-cut-of-ten-minutes), but up to 0.2% of weaker requests were refused meanwhile. The tests at full load on one machine were not run again.

@@ -9,3 +9,6 @@
 **Why it is open.** There was no time. A sender whose link is full should forgo a span that is not much smaller than its batches.
 
 **Test.** `TestAHealByLeapsOverThinLinksEnds`, which is expected to fail. It uses spans from 20 writes on, where the default is 30,000.
+
+**The scene that first showed [A212](A212-thin-links-fill-with-repeats.md) still fails on processes.** In one run, beside three other clusters, one region was 22 s behind 80 s after the heal, and answered 76% of its strong requests.
+The other two answered 94%, where they had answered under 30%. Whether leaps or the crowded machine were the cause was not traced.
