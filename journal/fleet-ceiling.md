@@ -85,6 +85,11 @@ This was one run of f110cbb2 at 504,000 a second, routed. us was cut off for 605
 Nearly all of eu's failures came in the first ten seconds. Those of us began when its shoppers came back, and came in bursts for 90 s. We take that for its fold, but did not trace it.
 Not run were the same heal with the writes stopped, two slowed machines in the returning region, and a power cut. [The first two were run on processes](paced-heal.md).
 
+### A restore
+
+A backup of that cluster had 33.5 million keys in 7,818 MiB, and took 30 s. Its restore to the emptied cluster took 109 s, which is 72 MiB a second. The first 110 parts were written after 53 s,
+the last ten took 39 more, and the wait for every region 17. So it has a long tail, which we did not trace. The restored keys were not read back.
+
 ## Nine machines
 
 Three pairs of runs alternated 36e9715b and b28f2736, with 30 shards. eu-3 had lost about three cores to the host, and us's generator was up to 230 ms late in the first two pairs.
