@@ -102,3 +102,36 @@ Large values gained in every pair of runs, at about 6% more CPU. The host was qu
 Version 5's first run of it also had six elections.
 
 `shop` gained nothing in short runs, which end before any merge. Version 5 had a write p99 of 6.9 to 7.5 at 400,000 when it was released, and 8.7 to 14.8 here, so only runs that alternate can be compared.
+
+### Long runs
+
+`scripts/benchmarks --peak 400000 --minutes 4 long`, except that the last run lasted 13 minutes. No answer was wrong, and no leader changed.
+
+| run | commit | steal | late | held | weaker read | weaker write | strong p99 | failed | requests per CPU-second | a node's MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 36e9715b | 2.12 | 2.6 | 1 of 24 | 1.0 / 5.0 / 8.6 | 6.4 / 16.3 / 23.0 | 137 | 0 | 22,196 | 2,422 |
+| 2 | 9dbf0294 | 0.72 | 2.0 | 12 of 24 | 0.9 / 3.9 / 6.8 | 5.1 / 12.8 / 19.3 | 131 | 0 | 21,383 | 2,463 |
+| 3 | 36e9715b | 0.13 | 1.4 | 17 of 24 | 0.8 / 2.9 / 5.1 | 4.6 / 9.9 / 28.3 | 129 | 0 | 21,640 | 2,430 |
+| 4 | 9dbf0294 | 0.06 | 1.4 | 23 of 24 | 0.8 / 3.0 / 5.1 | 4.5 / 9.0 / 13.8 | 130 | 0 | 21,248 | 2,457 |
+| 5 | 36e9715b | 1.19 | 2.1 | 8 of 24 | 1.0 / 4.2 / 7.3 | 5.5 / 15.2 / 22.3 | 135 | 0 | 21,973 | 2,435 |
+| 6 | 9dbf0294 | 0.02 | 1.8 | 32 of 78 | 0.9 / 6.0 / 33.3 | 5.8 / 68.6 / 177.2 | 243 | 20,997 | 20,816 | 3,190 |
+
+The samples of 20 s begin with the cluster's start, so the first is mostly the loading of data.
+
+| run | write p99 of each window | steal in each 20 s | MiB written a second, in each 20 s |
+| --- | --- | --- | --- |
+| 1 | 19 15 17 18 18 14 15 22 16 18 12 15 15 15 19 11 11 11 10 10 12 12 11 13 | 1.9 3.8 3.4 2.9 3.2 3.5 1.9 2.5 2.7 0.8 0.2 0.9 0.7 | 531 120 182 243 183 153 177 200 173 168 199 184 181 |
+| 2 | 14 18 17 14 18 12 13 11 10 9 9 9 9 10 10 9 9 8 8 10 9 9 11 11 | 0.3 3.0 3.3 1.2 0.9 0.3 0.1 0.1 0.1 0.0 0.1 0.1 0.2 | 437 117 125 131 129 137 138 137 139 138 138 140 140 |
+| 3 | 8 9 11 23 31 12 8 8 10 8 9 13 9 8 8 10 8 10 10 9 9 10 9 10 | 0.0 to 0.4 | 537 147 228 243 175 166 189 200 181 176 189 202 176 |
+| 4 | 8 9 9 8 12 8 8 8 8 8 9 9 9 8 10 9 9 9 9 9 10 10 9 9 | 0.0 to 0.2 | 448 130 132 135 137 137 137 139 137 140 138 140 140 |
+| 5 | 11 12 17 20 19 15 13 15 11 13 17 17 19 16 9 9 10 9 9 11 14 10 9 10 | 0.0 1.6 2.6 1.9 1.8 1.4 2.5 3.2 0.2 0.1 0.2 0.4 0.1 | 535 145 209 241 161 162 193 180 177 181 186 203 172 |
+| 6, five minutes | 8 8 8 8 10 9 9 9 9 9 9 9 11 8 9 10 8 8 8 8 8 8 9 8 8 9 9 8 9 9 | 0.0 to 0.1 | 446 118 133 135 138 136 138 138 140 136 142 142 142 143 140 142 |
+| 6, the rest | 35 28 16 14 13 15 13 11 12 51 65 63 44 31 47 43 10 9 10 9 25 18 12 11 28 27 12 9 32 20 12 14 14 32 72 159 40 71 82 36 32 85 76 55 130 356 47 96 | 0.0 | 282 406 367 298 182 391 464 490 231 157 291 250 394 325 383 375 406 459 529 452 442 489 380 554 |
+
+**Runs of four minutes flatter version 6.** It writes a quarter less than version 5 in them. But in run 6 the disk's writes doubled at 300 s, and later quadrupled, with no steal.
+That is when [waste first has the tables merged whole](bytes-on-the-disk.md). We had reckoned that at 1 to 3 MB a second on each node, and the rise was about 26 MiB.
+The writes were not counted by cause, so the merges are only a suspect. Another is that the data outgrows the caches, which ends the putting off of merges. Nor did we record in which windows the requests failed.
+
+Version 5 did not run for 13 minutes here, so **this may be a regression**. Its run of 13 minutes at 300,000, when it was released, failed no request and wrote 140 to 260 MiB a second.
+It held 39 of 78 windows. A minute's write p99 was 17 to 28 while the host took 1.2 to 3.1 cores, and 6.7 to 9.2 in the last six minutes, which were quiet.
+The next step is to run both for 13 minutes, with the counters of [the patch](bytes-on-the-disk.patch).
