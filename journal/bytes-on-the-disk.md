@@ -86,3 +86,18 @@ No request failed, and no answer was wrong. Heavy now stays under the disk's rat
 | S2's better mode | It saved 1.4% more, at half the speed. |
 
 We guessed that the second lane was to blame, since the two releases were level on 28 cores. It costs CPU in this mix, 7,400 requests a CPU-second against 10,300, but no latency.
+
+## Putting merges off lost
+
+The first two changes above were taken out of the sorted runs again. [The patch](bytes-on-the-disk-put-off.patch) has them. Compression stays, and so do the earlier test of lateness and Pebble's yielding.
+
+They were judged on runs of at most four minutes, and work that is put off comes due. In [a run of 13 minutes](long-runs.md#long-runs), the disk's writes rose from 140 to as much as 554 MiB a second after the fifth, and 20,997 requests failed.
+These are single runs at 400,000 a second. The last two were made in one sitting.
+
+| | write p99 of each of the first eight minutes, ms | MiB written a second | failed |
+| --- | --- | --- | --- |
+| merges put off | 8 to 9 for five, then 15 and more | 118 to 490 | 20,997 in 13 minutes |
+| merges not put off | 9.1, 9.7, 9.9, 11.5, 9.2, 9.7, 10.5, 10.7 | 136 to 213 | none |
+| 36e9715b, with 2.5 to 5 cores of steal in its first 100 s | 22.4, 14.4, 10.4, 10.7, 10.4, 10.5, 12.6, 8.9 | 147 to 275 | none |
+
+A change to when background work is done must be timed for longer than its longest wait, which here was five minutes.

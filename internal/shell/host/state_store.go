@@ -38,7 +38,6 @@ func (h *host) openState() (*runs.Store, error) {
 		Layout: replica.Layout, Complete: h.complete, Logger: h.Logger.With("store", stateStore), FS: h.Surroundings.Files(),
 		CacheBytes: h.caches.blockBytes / 2, OpenFiles: max(leastOpenRuns, h.descriptors.stateFiles-pebbleFiles), Loss: loss,
 		Fail: func(err error) { h.fail(storeFailure{stateStore, err}) }, Garbage: h.eraser, LateCommits: h.log.LateCommits,
-		OwnersCacheBytes: h.caches.keyBytes,
 	})
 	if err == nil && loss != nil {
 		err = durable.Remove(h.damageNotePath())

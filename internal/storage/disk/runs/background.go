@@ -118,9 +118,8 @@ func (s *Store) Convert() {
 func (s *Store) tend(now time.Time) {
 	current := s.hold()
 	defer current.release()
-	s.planner.leeway.adjust(s.folder.visits.Load(), s.folder.bytes.Load(), now)
-	wanted := demand{debt: s.planner.debt(current, s.purges.Load(), now), stackedBytes: s.stackedBytes.Load(), diskFull: s.diskFull()}
-	wanted.pressing = wanted.pressing || s.planner.leeway.searched
+	wanted := demand{stackedBytes: s.stackedBytes.Load(), diskFull: s.diskFull()}
+	wanted.wholeBytes, wanted.overdueRuns = s.planner.debt(current, s.purges.Load(), now)
 	if s.purging.Load() > 0 {
 		wanted.neededRate, wanted.wantedRate = purgeRates(s.folder.bytes.Load(), time.Duration(s.purgeWithin.Load()))
 	}

@@ -34,7 +34,6 @@ type folder struct {
 	bytes                atomic.Int64 // on the disk
 	memory               atomic.Int64 // of indexes and filters
 	reads, threadedReads atomic.Uint64
-	visits               atomic.Uint64 // of a reader to a file's rows, whether or not those are cached
 
 	// removing is held while a file is removed. Whoever holds it may rely on all that are whole.
 	removing sync.Mutex

@@ -17,8 +17,6 @@ const (
 	tierLead, wholeLead = 1.5, 8
 	// Merges into the base are never hurried so as to end sooner than this.
 	wholeHorizon = 2 * time.Minute
-	// Beside a late log they may take this long, or as long as the least pace needs.
-	slowestWhole = 10 * time.Minute
 	// Merges go this many times as fast for each run that is overdue, so they find the pace of any rate of writes.
 	hurryPerRun = 1.15
 	// inflowMemory is about how far back the rate of writes is averaged.
@@ -42,8 +40,8 @@ type pace struct {
 
 // demand is what the pace goes by.
 type demand struct {
-	debt
-	stackedBytes int64
+	stackedBytes, wholeBytes int64
+	overdueRuns              int
 	// These are for work that somebody is waiting for. It gets neededRate whatever that costs the log, and wantedRate if that costs nothing.
 	neededRate, wantedRate float64
 	diskFull               bool
@@ -60,11 +58,7 @@ func (p *pace) adjust(d demand, now time.Time) {
 	forBases := min(wholeLead*p.inflow, float64(d.wholeBytes)/wholeHorizon.Seconds())
 	hurry := math.Pow(hurryPerRun, float64(min(d.overdueRuns, 100)))
 	p.rate = max(d.neededRate, d.wantedRate, leastBytesPerSecond+tierLead*p.inflow+forBases) * hurry
-	least := leastBytesPerSecond * hurry
-	if !d.pressing {
-		least = min(least, ceiling.Yielded(d.overdueRuns)+float64(d.wholeBytes)/slowestWhole.Seconds())
-	}
-	p.ceiling.SetLeast(max(d.neededRate*hurry, least))
+	p.ceiling.SetLeast(max(d.neededRate, leastBytesPerSecond) * hurry)
 	if d.diskFull {
 		p.rate = 0
 	}

@@ -18,12 +18,9 @@ func TestMergesGiveWayToALateLogUntilTheyAreFarBehind(t *testing.T) {
 		wantMiB float64 // a second
 	}{
 		{"beside a prompt log", demand{wantedRate: wanted}, false, 256},
-		{"beside a late log", demand{wantedRate: wanted}, true, 1},
-		{"with a large table to merge", demand{debt: debt{wholeBytes: 3000 << 20}}, true, 6},
-		{"while dead rows hinder scans", demand{debt: debt{pressing: true}}, true, 12},
-		{"a little behind", demand{debt: debt{overdueRuns: 4}}, true, 5},
+		{"beside a late log", demand{wantedRate: wanted}, true, 12},
 		{"with an operator waiting", demand{neededRate: needed, wantedRate: wanted}, true, 48},
-		{"far behind", demand{debt: debt{overdueRuns: 30}}, true, 800},
+		{"far behind", demand{overdueRuns: 30}, true, 800},
 	} {
 		p.adjust(step.demand, now)
 		var rest time.Duration

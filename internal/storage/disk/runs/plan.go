@@ -11,8 +11,6 @@ type tuning struct {
 	blockBytes int
 	// fanIn runs of one tier are merged into one of the next.
 	fanIn int
-	// The lowest tier may wait for up to mostSpareRuns more. See leeway.
-	mostSpareRuns int
 	// A merge makes pieces of about a 32nd of the table, within these bounds. They bound the room that it takes meanwhile.
 	leastPieceBytes, mostPieceBytes int64
 	// A smaller file is not added to a base, even if it follows it.
@@ -28,9 +26,8 @@ type tuning struct {
 }
 
 var usualTuning = tuning{
-	blockBytes: 3500, fanIn: 8, mostSpareRuns: 32, leastPieceBytes: 8 << 20, mostPieceBytes: 256 << 20,
-	leastAppendedBytes: 256 << 10, leastWasteBytes: 1 << 20, leastWeeded: 512 << 10,
-	patience: 5 * time.Minute, surveyInterval: 15 * time.Second,
+	blockBytes: 3500, fanIn: 8, leastPieceBytes: 8 << 20, mostPieceBytes: 256 << 20, leastAppendedBytes: 256 << 10,
+	leastWasteBytes: 1 << 20, leastWeeded: 512 << 10, patience: 5 * time.Minute, surveyInterval: 15 * time.Second,
 }
 
 // A table's waste is its garbage, or all that lies above its base if that is more. To merge the whole table frees
@@ -54,9 +51,6 @@ type planner struct {
 	diskFull bool
 	// cramped halves the pieces so many times, after steps have run out of room.
 	cramped int
-	leeway  leeway
-	// hinderedUntil is a while after a scan last passed many dead rows.
-	hinderedUntil time.Time
 }
 
 // note is what the planner remembers of a table.
@@ -73,8 +67,6 @@ type note struct {
 	suspects    suspects
 	// weeded means that the last step was one of weeding.
 	weeded bool
-	// bloated is set from when the table is found to be mostly garbage until the whole of it has been merged.
-	bloated bool
 }
 
 func (p *planner) noteOf(t *table) *note { return p.noteAt(t.Start) }
@@ -153,7 +145,7 @@ func (p *planner) finish(done step) {
 	own := p.noteOf(done.table)
 	own.busy = false
 	if done.output.tier == baseTier {
-		*own = note{surveyedAt: own.surveyedAt, wholeMerges: own.wholeMerges + 1, suspects: own.suspects, bloated: own.bloated}
+		*own = note{surveyedAt: own.surveyedAt, wholeMerges: own.wholeMerges + 1, suspects: own.suspects}
 	}
 	done.table.release()
 }
@@ -178,12 +170,11 @@ func (p *planner) stepFor(v *version, t *table, purges uint64, now time.Time) (s
 	unfinished, free := t.unfinished()
 	above := t.runs[free:]
 	mayMergeWhole := unfinished < 0 && v.converted(t)
-	start, count := p.dueTier(above)
-	tierDue := count > 0
+	start, tierDue := p.dueTier(above)
 	if mayMergeWhole {
 		share, due := p.wholeDue(t, purges, now)
 		// If the tiers are as large as the base, it costs little more to take that too.
-		if due || (tierDue && bytesOf(above[start:start+count]...) >= bytesOf(t.runs...)/2) {
+		if due || (tierDue && bytesOf(above[start:start+p.fanIn]...) >= bytesOf(t.runs...)/2) {
 			whole := step{table: t, first: true, output: run{tier: baseTier, inputs: len(t.runs), purges: purges}}
 			if tierDue {
 				return whole, toMergeTier + urgency(len(t.runs))
@@ -193,7 +184,7 @@ func (p *planner) stepFor(v *version, t *table, purges uint64, now time.Time) (s
 	}
 	switch {
 	case tierDue:
-		output := run{tier: min(above[start].tier+1, heldTier-1), inputs: count}
+		output := run{tier: min(above[start].tier+1, heldTier-1), inputs: p.fanIn}
 		return step{table: t, first: true, position: free + start, output: output}, toMergeTier + urgency(len(t.runs))
 	case unfinished < 0:
 		return step{}, 0
@@ -213,38 +204,26 @@ func (t *table) unfinished() (position, free int) {
 	return -1, 0
 }
 
-// fullAt returns how many runs of a tier are due for a merge.
-func (p *planner) fullAt(tier int) int {
-	if tier == 0 {
-		return p.fanIn + p.leeway.spareRuns()
-	}
-	return p.fanIn
-}
-
-// dueTier finds the oldest runs of the lowest tier that is full, or none. It takes as many as the tier can ever be let to have.
-func (p *planner) dueTier(runs []run) (start, count int) {
+// dueTier finds the oldest fanIn runs of the lowest tier that has so many together.
+func (t tuning) dueTier(runs []run) (start int, due bool) {
 	for end := len(runs); end > 0; end = start {
 		start = end - 1
 		for start > 0 && runs[start-1].tier == runs[start].tier {
 			start--
 		}
-		switch tier := runs[start].tier; {
-		case tier == baseTier || end-start < p.fullAt(tier):
-		case tier == 0:
-			return start, min(end-start, p.fanIn+p.mostSpareRuns)
-		default:
-			return start, p.fanIn
+		if end-start >= t.fanIn && runs[start].tier != baseTier {
+			return start, true
 		}
 	}
-	return 0, 0
+	return 0, false
 }
 
 // overdueRuns counts those beyond a full tier's, apart from a merge's inputs.
-func (p *planner) overdueRuns(of *table) (count int) {
+func (t tuning) overdueRuns(of *table) (count int) {
 	var perTier [baseTier + 1]int
 	for position := 0; position < len(of.runs); position += 1 + of.runs[position].inputs {
 		tier := of.runs[position].tier
-		if perTier[tier]++; perTier[tier] > p.fullAt(tier) {
+		if perTier[tier]++; perTier[tier] > t.fanIn {
 			count++
 		}
 	}
@@ -272,34 +251,22 @@ func (p *planner) wholeDue(t *table, purges uint64, now time.Time) (share float6
 	case p.diskFull:
 		return share, garbage >= max(p.leastWasteBytes/4, int64(someGarbage*float64(total)))
 	case garbage >= max(p.leastWasteBytes, int64(mostlyGarbage*float64(total))):
-		own.bloated = true
 		return share, true
 	}
 	return share, (share >= muchWaste || fragmented) && now.Sub(own.wastefulSince) >= p.patience
 }
 
-// debt is the work that a store has yet to do.
-type debt struct {
-	wholeBytes  int64 // of the tables that are being merged whole, or are due for it
-	overdueRuns int   // the most that any table has
-	// pressing means that readers would gain by the work, or that garbage takes most of a table's room.
-	pressing bool
-}
-
-func (p *planner) debt(v *version, purges uint64, now time.Time) (owed debt) {
+// debt returns the size of the tables that are being merged whole or are due for it, and the most runs that any has overdue.
+func (p *planner) debt(v *version, purges uint64, now time.Time) (wholeBytes int64, overdueRuns int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.forgetDropped(v)
-	owed.pressing = now.Before(p.hinderedUntil)
 	for _, each := range v.tables {
 		next, urgent := p.stepFor(v, each, purges, now)
 		if (urgent > 0 && next.output.tier == baseTier) || (each.runs[0].inputs > 0 && each.runs[0].tier == baseTier) {
-			owed.wholeBytes += bytesOf(each.runs...)
-			owed.pressing = owed.pressing || p.noteOf(each).bloated
-		} else {
-			p.noteOf(each).bloated = false
+			wholeBytes += bytesOf(each.runs...)
 		}
-		owed.overdueRuns = max(owed.overdueRuns, p.overdueRuns(each))
+		overdueRuns = max(overdueRuns, p.overdueRuns(each))
 	}
-	return owed
+	return wholeBytes, overdueRuns
 }

@@ -53,7 +53,7 @@ func (s *Store) ThreadedReads() uint64 {
 func (s *Store) Shape() pebblestore.Shape {
 	shape := s.pebble.Shape()
 	for _, each := range s.current.Load().tables {
-		shape.Sublevels = max(shape.Sublevels, s.planner.overdueRuns(each))
+		shape.Sublevels = max(shape.Sublevels, s.tuning.overdueRuns(each))
 		shape.TableBytes += bytesOf(each.runs...)
 		each.eachPiece(func(piece) { shape.Tables++ })
 	}

@@ -35,7 +35,7 @@ var testLayout = disk.Layout{
 }
 
 // tiny makes a few kilobytes of rows into many blocks, pieces and tiers.
-var tiny = tuning{blockBytes: 60, fanIn: 3, mostSpareRuns: 3, leastPieceBytes: 1500, mostPieceBytes: 6000, leastAppendedBytes: 1, leastWasteBytes: 1, leastWeeded: 200, patience: time.Hour}
+var tiny = tuning{blockBytes: 60, fanIn: 3, leastPieceBytes: 1500, mostPieceBytes: 6000, leastAppendedBytes: 1, leastWasteBytes: 1, leastWeeded: 200, patience: time.Hour}
 
 // thinning divides the work of the longest tests.
 var thinning = 1

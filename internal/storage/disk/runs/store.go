@@ -17,7 +17,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 )
 
-// Options is what a store is handed. Only FS, OwnersCacheBytes and Loss may be left out.
+// Options is what a store is handed. Only FS and Loss may be left out.
 type Options struct {
 	Layout disk.Layout
 	// Complete, Fail, Logger and FS are as for Pebble's store. A failure that lies in one table's files is a TableError.
@@ -30,8 +30,6 @@ type Options struct {
 	// CacheBytes is the memory for blocks and for filters that the store could do without. It takes more if
 	// it must for its indexes and other filters, which come to about a 200th of its size.
 	CacheBytes int
-	// OwnersCacheBytes is the memory in which the owner keeps rows. A store that fits there is seldom searched, and so merges less.
-	OwnersCacheBytes int
 	// Loss, unless nil, is given up before anything is read.
 	Loss *Loss
 	// LateCommits is as for Pebble's store.
@@ -114,7 +112,6 @@ func open(path string, pebble *pebblestore.Store, options Options, tuned tuning)
 	s.pace.ceiling.LateCommits = options.LateCommits
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.planner = planner{tuning: tuned, notes: map[string]*note{}}
-	s.planner.leeway.start(tuned.mostSpareRuns, int64(options.OwnersCacheBytes))
 	files := patient.New(options.FS, expendable, options.Logger, s.fail)
 	s.folder = newFolder(files, path, options.OpenFiles, min(options.CacheBytes/2, mostBlockCacheBytes))
 	s.tip = &version{layout: s.layout, fail: s.fail, planner: &s.planner}

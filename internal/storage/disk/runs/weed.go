@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -85,15 +84,7 @@ func (s *tableScan) notePassed() {
 	if s.deadWeight += s.rows.weightWithHidden(); s.deadWeight >= planner.leastWeeded {
 		s.deadWeight = 0
 		planner.suspect(s.table.Start, s.rows.name)
-		planner.noteHindered(time.Now())
 	}
-}
-
-func (p *planner) noteHindered(now time.Time) {
-	const memory = 30 * time.Second
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.hinderedUntil = now.Add(memory)
 }
 
 // weeding is one step's work on a table's suspects.

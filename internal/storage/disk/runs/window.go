@@ -59,7 +59,6 @@ func (w *window) reset(order disk.Order, use access) {
 
 // cover chooses the blocks from low up to high.
 func (w *window) cover(f *file, index *index, low, high int) {
-	f.folder.visits.Add(1)
 	w.file, w.index = f, index
 	w.low, w.high = low, high
 	w.offsets = w.offsets[:0]
