@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
@@ -576,10 +577,13 @@ func TestAMachineThatWasPoweredOffAMomentAgoMayHaveGivenStanding(t *testing.T) {
 		s.visitAt(struck).gets(causal, "SET other ahead", "OK")
 		s.strike(struck)
 		off.Crash()
+		offAt := s.Now()
 		s.strikePoweredOff(off)
 
 		shopper := s.visitAt(stayer)
 		s.expect(s.Until(15*time.Second, func() bool { return shopper.ask(causal, "SET k new") == "OK" }), "the strike takes over 15 s")
+		// This token's era would be refused anyway, but not every token has one.
+		s.expect(s.Now()-offAt >= consensus.StandingLasts, "a write is taken while the struck machine may have standing")
 		shopper.machine = struck
 		shopper.gets(causal, "GET k", "new", "NOQUORUM", "BEHIND")
 		mend()
