@@ -52,4 +52,4 @@ No run was made on a quiet machine. Under the same crowding the old code filled 
 - A new sender begins at 1 MiB/s, and doubles about once a round trip. So on a fast link its first 10 MiB take about half a second longer than before.
 - Nothing is paced within a region, nor are a strong log's new entries.
 - Pings, reports and the frontier's news take 30 to 160 kB/s of each link between regions of three machines, whatever its rate.
-- The link rests between one leap and the next, so a heal that takes many short leaps is [slower than batches would be](bugs/A401-leaps-over-thin-links.md).
+- The link rests between one leap and the next, so [batches take over](bugs/A401-leaps-over-thin-links.md) once a leap gains little.

@@ -1,14 +1,19 @@
-# A401: A heal by leaps over thin links may not end
+# A401: A heal by leaps over thin links did not end
 
-**Open. Found by** the simulator's grid of thin links, while [A212](A212-thin-links-fill-with-repeats.md) was mended.
+**Found by** the simulator's grid of thin links, while [A212](A212-thin-links-fill-with-repeats.md) was mended.
 
-**How it shows.** The load takes half of each link, few keys are written twice, and the backlog is long enough for spans. The spare rate needs 19 s. The regions were still behind after 97 s, and after 52 merges in one region.
+**How it showed.** The load takes half of each link, few keys are written twice, and the backlog is long enough for spans. The spare rate needs 19 s. The regions were still behind after 97 s, and after 52 merges in one region.
 
-**Cause** (read, and borne out by the link's rate). Batches rest while a span is merged, and for a while after it has arrived. The link is idle then, and what is written meanwhile is enough for another leap.
+**Cause.** Batches rest while a span is merged, and for a while after it has arrived. The link is idle then, and what is written meanwhile is enough for another leap.
+A rule against leaps that gain little held only for cold keys, and only during a fold.
 
-**Why it is open.** There was no time. A sender whose link is full should forgo a span that is not much smaller than its batches.
+**Fix.** That rule now holds for every leap. If one leaves a region over half as far behind as it was, batches take over until the region has caught up or is twice as far behind. The scene now ends in 20 s.
 
-**Test.** `TestAHealByLeapsOverThinLinksEnds`, which is expected to fail. It uses spans from 20 writes on, where the default is 30,000.
+**Not chosen.** A sender could forgo a span that is not much smaller than its batches, if its link is full. But such a span still saves the receiver most of its reads of the disk, and a busy machine can look like a full link.
 
-**The scene that first showed [A212](A212-thin-links-fill-with-repeats.md) still fails on processes.** In one run, beside three other clusters, one region was 22 s behind 80 s after the heal, and answered 76% of its strong requests.
-The other two answered 94%, where they had answered under 30%. Whether leaps or the crowded machine were the cause was not traced.
+**Cost.** A region whose batches cannot gain on the load falls twice as far behind before it leaps again.
+
+**Tests.** `TestAHealByLeapsOverThinLinksEnds` and `TestLeapsThatGainNothingDoNotFollowEachOther`.
+
+**The scene of A212 on processes** had once left a region 22 s behind, beside three other clusters. It is too short for leaps. Beside other work on the same disk, its writes took 2 s even before the cut.
+With its folders in memory, all three regions had caught up within 20 s of the heal, where the spare rate needs 14, and every later strong request was answered.

@@ -541,5 +541,5 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [V41: One stopped shard gets PARTIAL requests refused](V41-partial-beside-a-stopped-shard.md)
 - [A400: A slow receiver lost its span for good](A400-spans-given-up-for-good.md)
 - [A600: A follower that is slow to apply swamps its neighbours' disks](A600-slow-follower-fed-many-times.md)
-- [A401: A heal by leaps over thin links may not end (open)](A401-leaps-over-thin-links.md)
+- [A401: A heal by leaps over thin links did not end](A401-leaps-over-thin-links.md)
 - [A402: Regions on links of one megabit do not catch up (open)](A402-links-of-one-megabit.md)

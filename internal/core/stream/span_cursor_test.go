@@ -41,11 +41,18 @@ func TestAFoldWaitsLittleIfItIsAwaitedAndNotAtAllWithoutClients(t *testing.T) {
 
 func TestLeapsThatGainNothingDoNotFollowEachOther(t *testing.T) {
 	const leapTakes = 7 * time.Second
-	behind, leaps := 10*time.Minute, 0
-	for last := (leap{}); !last.gainedLittle(behind) && leaps < 100; leaps++ {
-		last.length, behind = behind, leapTakes+behind/20
+	behind, leaps, last := 10*time.Minute, 0, leap{}
+	for ; !last.gainedLittle && leaps < 100; leaps++ {
+		last, behind = leap{length: behind}, leapTakes+behind/20
+		last.judge(behind)
 	}
-	if leaps > 4 || (leap{length: behind}).gainedLittle(3*behind) {
-		t.Errorf("there were %d leaps, or none follows once batches have lost ground", leaps)
+	if leaps > 4 {
+		t.Errorf("there were %d leaps", leaps)
+	}
+	for later, leapsAgain := range map[time.Duration]bool{behind / 3: false, 3 * behind: true, 0: true} {
+		after := last
+		if after.judge(later); after.gainedLittle == leapsAgain {
+			t.Errorf("once batches have left the region %v behind, a leap may follow: %v", later, !leapsAgain)
+		}
 	}
 }

@@ -148,13 +148,13 @@ const coldLeapAfter = 5 * time.Second
 func (e *Exchange) isFarBehind(copied, source regional.Position, last hlc.Timestamp) bool {
 	enough, behind := e.SpanWrites, last.Sub(copied.Closed)-e.Group.Slowness()
 	switch {
-	case e.Machine.Cold() && behind > coldLeapAfter && !(e.Machine.Folding() && e.leap.gainedLittle(behind)):
+	case e.Machine.Cold() && behind > coldLeapAfter:
 		enough = max(enough/regional.ColdCost, 1)
 	case e.Machine.Folding(): // a replay would also have to fold each write's key
 		enough -= enough / 2
 	}
 	many := source.Number > copied.Number+uint64(enough)
-	return many && source.Epoch == copied.Epoch && behind > paceMemory
+	return many && source.Epoch == copied.Epoch && behind > paceMemory && !e.leap.gainedLittle
 }
 
 // aim raises the target if this shard is far behind. It waits until every region has reached the last one,
@@ -167,6 +167,7 @@ func (e *Exchange) aim() {
 	if !e.mayAim() {
 		return
 	}
+	e.leap.judge(e.lag())
 	farBehind, folding := false, e.Machine.Folding()
 	var latest hlc.Timestamp
 	for _, origin := range e.region.Others() {
@@ -201,18 +202,32 @@ func (e *Exchange) fitsShortLeap() bool {
 type leap struct {
 	target hlc.Timestamp
 	length time.Duration
+	// reached means that every region has been seen there.
+	reached, gainedLittle bool
 }
 
 func (e *Exchange) noteTarget() {
 	if target := e.Frontier.Target(); target != e.leap.target {
-		e.leap = leap{target, e.Frontier.LeapFor(hlc.Vector{target, target, target})}
+		e.leap = leap{target: target, length: e.Frontier.LeapFor(hlc.Vector{target, target, target})}
 	}
 }
 
-// gainedLittle reports whether a region is about as far behind as it was before the leap. A leap then takes as long as
-// it gains, and one would follow another for ever. Batches get their chance, until the region is twice as far behind.
-func (l leap) gainedLittle(behind time.Duration) bool {
-	return l.length/2 < behind && behind < 2*l.length
+// judge notes whether a leap has left a region about as far behind as it was. A leap then takes as long as it gains, as on a
+// thin link, which rests meanwhile. One would follow another for ever. So batches get their chance, until the region has
+// caught up or is twice as far behind.
+func (l *leap) judge(behind time.Duration) {
+	if !l.reached {
+		l.reached, l.gainedLittle = true, behind > l.length/2
+	}
+	l.gainedLittle = l.gainedLittle && paceMemory < behind && behind < 2*l.length
+}
+
+// lag returns how far this shard is behind the further of the other regions' streams.
+func (e *Exchange) lag() (behind time.Duration) {
+	for _, origin := range e.region.Others() {
+		behind = max(behind, e.remotes[origin].streams[origin].last.Sub(e.Machine.Position(origin).Closed))
+	}
+	return behind - e.Group.Slowness()
 }
 
 // aimPastCopies raises the target to the past of any table that the region is copying. The frontier must go there in one

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -57,7 +56,6 @@ func TestEveryKindOfCatchingUpSharesAThinLink(t *testing.T) {
 // Few keys are written twice, so a span is no smaller than its batches.
 func TestAHealByLeapsOverThinLinksEnds(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A401", "the regions are behind")
 	thinHeal{1_000_000, 50, 80 * time.Millisecond, 20_000, 300, eventual, func(shape *Shape) { shape.Limits.SpanWrites = 20 }}.play(t)
 }
 
