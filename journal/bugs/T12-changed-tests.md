@@ -22,6 +22,7 @@ A tally's increments are powers of four, and the 28th passes that bound.
 | R20's marked test | It is split, since one half now passes. | The marked half is as strict. The other did not check that `status` asks for its strike. |
 | The judge of expiry, and the checker's rule for `PERSIST` | Both were tightened. | Stricter. |
 | `TestRegionsCatchUpAfterAShortCutOverLinksThatAreHalfUsed` | Its link and values are ten times as large, since pings and reports nearly filled the old link. | The new form fails on the old code. The old form still fails, so it stays as the marked test of [A402](A402-links-of-one-megabit.md). |
-| `runs/pace_test.go` | Merges beside a late log go at 1 MiB a second, and not 12. | As strict. It gives exact rates for the new rule, in three more cases. |
+| `sim/chain_test.go` | Five lines about braids went. | As strict. |
+| The test of a machine that was powered off a moment ago | It also demands that no write is taken until standing has lapsed. A token's era had come to hide its mutant. | It only adds an assertion. |
 | `test/console` | The test of slow requests first waits until an earlier strong read's second has passed. | It asserts the same. Its author wrote that. |
 | The tests of braids | They went with [the code](../braids.patch). | Not needed. |
