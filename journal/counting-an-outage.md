@@ -42,7 +42,7 @@ and the two words that end it for the logs now end it for the time. In 650 simul
 - One more write to the log at each start, and at each step of the clocks.
 - When a cluster first starts, and after a power cut, about ten nodes connect to every other. That was not measured in a large cluster.
 - An operator's clock that is over 2 s slow keeps the nodes unsure, and keys late by as much, until the absent machines are heard or removed, or the word is given again.
-- The word is not saved. If it has left the nodes unsure, and all of them then restart, they stay unsure until it is given again or the absent machines are heard.
+- The word was not saved, until [R101](bugs/R101-word-was-not-saved.md).
 
 ## Tests
 

@@ -58,7 +58,7 @@ So one slow clock lost writes ([D3a](bugs/D3a-one-slow-clock.md)), and so did an
 | Go by the majority if it is the slow side | One fast clock would then stop no write, but two slow ones would lose some. Clocks that stand still while the power is off are slow by just the outage. |
 | Stamp by the fastest clock, and expire by the slowest | Deadlines are compared with timestamps, and the cluster's time follows those. One fast clock would end lifetimes everywhere. |
 | Stamp the writes again at the heal, once the outage is known | Every cell, lease, token and receipt that was made meanwhile bears the first stamp. |
-| Refuse writes too if every clock reads earlier than the disks | It is right, and is one line. But a region that boots without hardware clocks, and whose time servers are across the cut, would never take a write in one, which is what local disks are for. This is what stays of D3a. |
+| Refuse writes too if every clock reads earlier than the disks | It is right, and is one line. But a region that boots without hardware clocks, and whose time servers are across the cut, would never take a write in one, which is what local disks are for. The third form does it all the same. |
 
 ## What it cost
 
@@ -70,3 +70,36 @@ So one slow clock lost writes ([D3a](bugs/D3a-one-slow-clock.md)), and so did an
 - With clocks that read earlier than the disks, a lock that its holder does not release lasts an hour longer.
 
 `TestNoLifetimeEndsEarlyThoughAllClocksOfARegionOnLocalDisksAreWrong` shows clocks that are all fast and all slow, as part of limit [F4r](bugs/F4r-restart-on-fast-clocks.md).
+
+## The third form
+
+The second form still stamped writes too early in three cases ([D3a](bugs/D3a-one-slow-clock.md)), each an exception to its refusal. One rule now takes the place of all three.
+
+**A write waits until the node's time has reached the latest that the time can have been when the write arrived.**
+
+| what the node has | the latest that the time can be |
+| --- | --- |
+| Some clock in reach that reads later than the disks | The fastest such clock, as in the second form. |
+| Only clocks that read earlier than the disks | Nothing bounds it. |
+| An operator's word | The operator's clock, plus whatever most of the cluster's clocks were behind the cluster's time. |
+
+**Why it is safe.** Let the write arrive at the true time `t`, and let the node's time then be `e`, with `e <= t <= e + d`. Both run at the same rate, so after a wait of `d` the node's time is at least `t`.
+The write's stamp is no earlier than that. So every deadline that had passed, and every write that had been made, when its client sent it is earlier than the stamp.
+The node's time is never raised to get there, so no lifetime ends sooner than before. A wait that does not fit in the request's timeout is a refusal. Up to 50 ms of `d` is let go, as it is for a read of a key that is due.
+All that the rule assumes is that the bound in the table is true: that one clock in reach is not slow, or that the operator's is not.
+
+After a word, the node's time also starts from the part of the operator's clock that the nodes confirm. It used to follow only the timestamps, half a second behind, so even a true word on right clocks stamped writes that much too early.
+
+| also weighed, on paper | verdict |
+| --- | --- |
+| Give a doubtful write a lease that no deadline ends if it was chosen before the latest possible time | The cells can already say that, and it refuses nothing. But a `SET` from across the cut still prevails over a later one. |
+| After a word, go by the operator's clock alone | It ends lifetimes early if that clock has gained as much as the nodes' had, which is [F48](bugs/F48-unsure-after-a-step.md). |
+| After a word, take the operator's clock to have gained what most of the cluster's had | It serves more runs. But it loses the write if most clocks were fast, and the reboot has set the region's right. |
+| Go by the fastest clock if all agree to within 2 s | No write waits, but a lock can end 2 s early. |
+
+**What it cost.**
+
+- In a cut, each write takes as much longer as the region's clocks differ, and is refused if that is over three quarters of its timeout.
+- A region whose clocks all read earlier than its disks takes no write in a cut until they are set, and its nodes restarted.
+- `trust-disks` does not bring back writes in a cut if the clocks were off before the power cut, whether or not the disks are local. Reads are served.
+  That includes the hours or weeks in which the cluster's time catches up with clocks that were corrected. `--accept-loss` then ends the refusal, and puts the risk on the operator's word.

@@ -12,7 +12,7 @@ import (
 
 func newTrustDisksCommand() *cobra.Command {
 	var cluster clusterFlags
-	var yes, inStrongLogs bool
+	var yes, inStrongLogs, acceptLoss bool
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "trust-disks REGION...",
@@ -40,7 +40,7 @@ status is 0 if every running machine took the word, whether or not all shards se
 			if err != nil {
 				return err
 			}
-			if trust.InStrongLogs = inStrongLogs; !yes {
+			if trust.InStrongLogs, trust.AcceptLoss = inStrongLogs, acceptLoss; !yes {
 				fmt.Fprint(output, trust.Stakes())
 				return errors.New("nothing was changed; to give your word, add --yes")
 			}
@@ -59,6 +59,9 @@ status is 0 if every running machine took the word, whether or not all shards se
 	// measured. It is off because a false word then harms every region, and can sell a hold twice. Turn it on only when
 	// status asks for it, and you are sure of the disks. See journal/bugs/L13-word-in-strong-logs.md.
 	command.Flags().BoolVar(&inStrongLogs, admin.StrongLogsFlag, false, "let the word count in the strong logs too, where a false one can sell a hold twice in any region")
+	// --accept-loss brings back writes in a cut after a reboot on clocks that were or are wrong. It is off because such a write
+	// can be lost at the heal. Turn it on if status still says that writes are refused, and the heal is far off. See journal/unwitnessed-outage.md.
+	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "take writes though the clocks leave the time in doubt, so that an earlier deadline may take them at the heal")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to watch for the shards to serve")
 	return command
 }

@@ -1,6 +1,6 @@
 # D3a: One slow clock has a rebooted region stamp its writes too early
 
-**Open in part. Found by** an independent test of the fix of [D3](D3-time-behind-by-an-outage.md), on real processes.
+**Found by** an independent test of the fix of [D3](D3-time-behind-by-an-outage.md), on real processes.
 
 **How it shows.** A region on local disks is cut off, and loses power for 20 s. Another gives its carts a deadline that passes meanwhile. One of the three clocks comes back 19 s slow.
 The fields that the region then adds are acknowledged, and go with that deadline at the heal.
@@ -14,8 +14,11 @@ unless the region has all that the other two have written. `status` says so, and
 
 **Cost.** A region that is cut off takes no write after an outage of over ten minutes, or with one clock that is 2 s off.
 
-**What stays.** If every clock reads earlier than the disks, the region knows nothing of its outage, and serves with early timestamps.
-One clock that is under 2 s slow makes them early by that much. So does `trust-disks`, by what the clocks were off [before the outage](D3b-clocks-set-right.md).
+**A second fix.** That left three ways to the same loss: clocks that all read earlier than the disks, one clock that is under 2 s slow, and `trust-disks` after clocks that were off [before the outage](D3b-clocks-set-right.md).
+A fourth was found while mending those: a true word on right clocks left the time half a second behind, on any disks.
+Now [every write waits](../unwitnessed-outage.md#the-third-form) until the time has reached the latest at which it can have arrived. That needs no new version either.
+It costs a wait as long as the clocks differ, and the refusals of [R100](R100-word-brings-back-no-writes.md).
 
 **Tests.** `TestAWriteAfterAnUnwitnessedOutageLastsIfOneClockIsRight`, `TestAWriteLastsAfterAnOutageTooLongToBelieve` and `TestFastClocksOfOneRegionEndNoLockIfTheyDifferOrClaimALongOutage`.
-`TestAWriteAfterAnUnwitnessedOutageLastsThoughEveryClockReadsBeforeIt` is expected to fail.
+For the second fix they are `TestAWriteAfterAnUnwitnessedOutageLastsThoughEveryClockReadsBeforeIt`, `TestAWriteLastsAfterAnOperatorsWordThoughFastClocksWereSetRight` and `sim/time_stamp_wait_test.go`,
+with the mutants that start with `stamp-`. Five older scripts wrote in a region that now refuses. Their operator now accepts the risk, and they demand all that they did.

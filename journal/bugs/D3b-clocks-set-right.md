@@ -12,7 +12,6 @@ So a clock that is set right after its node has started counts too. Deadlines go
 
 **Cost.** A region that is cut off also refuses writes if its fast clocks have stayed fast, or its slow ones were set right. It cannot tell those runs from the ones that lost writes.
 
-**What stays,** as part of D3a. `trust-disks` ends the refusal at the earlier reading, since the operator's clock may have gained as much as the nodes' had. To take the later one would end lifetimes early in that case.
-A node also knows no lag but its own.
+**What stayed,** until the second fix of D3a. `trust-disks` ended the refusal at the earlier reading, since the operator's clock may have gained as much as the nodes' had.
 
-**Tests.** `sim/time_unwitnessed_corrected_test.go`, and the mutants `unwitnessed-set-right` and `unwitnessed-still-slow`. `TestAWriteLastsAfterAnOperatorsWordThoughFastClocksWereSetRight` is expected to fail.
+**Tests.** `sim/time_unwitnessed_corrected_test.go`, and the mutants `unwitnessed-set-right` and `unwitnessed-still-slow`.

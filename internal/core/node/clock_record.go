@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -37,12 +38,16 @@ type clockRecord struct {
 	boots   uint64 // that had been heard by then
 	sure    bool   // of the time, and so of the steps
 	steps   peers.Steps
+	word    hlc.Timestamp // of the last trust-disks
 }
 
 // savedTimeMisleads reports whether a successor would judge an outage worse by the saved row than by a new one.
-// That is so once this process has become sure of the time, and after each step of the wall clocks.
+// That is so once this process has become sure of the time, after each step of the wall clocks, and after an operator's word.
 func (n *Node) savedTimeMisleads() bool {
-	return n.Clock.Reading().Sure && (!n.clockRecord.sure || n.Peers.Steps().FarFrom(n.clockRecord.steps))
+	if !n.Clock.Reading().Sure {
+		return n.clockRecord.word != n.orders.operatorClock
+	}
+	return !n.clockRecord.sure || n.Peers.Steps().FarFrom(n.clockRecord.steps)
 }
 
 func (n *Node) reckoningsDue(every time.Duration) bool {
@@ -52,7 +57,10 @@ func (n *Node) reckoningsDue(every time.Duration) bool {
 // saveReckonings adds them to a write that the log is making anyway. One of their own would hold up commits on a slow disk.
 func (n *Node) saveReckonings(batch *disk.Batch) {
 	if n.reckoningsDue(saveWithWritesEvery) || n.savedTimeMisleads() {
-		n.clockRecord = clockRecord{savedAt: n.Clock.Elapsed(), boots: n.Peers.BootsHeard(), sure: n.Clock.Reading().Sure, steps: n.Peers.Steps()}
+		n.clockRecord = clockRecord{
+			savedAt: n.Clock.Elapsed(), boots: n.Peers.BootsHeard(),
+			sure: n.Clock.Reading().Sure, steps: n.Peers.Steps(), word: n.orders.operatorClock,
+		}
 		batch.Put(reckoningsRow, n.Peers.Reckonings())
 		if kept := n.Peers.KeptTime(n.shared.config.Boot, n.uptime()); kept != nil {
 			batch.Put(timeRow, kept)

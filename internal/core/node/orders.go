@@ -171,7 +171,7 @@ func (n *Node) VetOperatorClock(operatorClock hlc.Timestamp) (hlc.Timestamp, err
 	if !now.Sure && ahead > peers.OperatorTolerance || operatorClock > hlc.LatestCredible(n.Peers.Wall(), now.Latest) {
 		return 0, fmt.Errorf("your clock is %v ahead of this node's; set whichever is wrong, and try again", ahead.Round(time.Second))
 	}
-	n.Peers.TakeOperatorClock(operatorClock)
+	n.Peers.TakeOperatorClock(operatorClock, confirmed)
 	return confirmed, nil
 }
 

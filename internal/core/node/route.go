@@ -181,7 +181,7 @@ func (n *Node) mayReadAtOnce(held *replica.Replica, request *command.Request) bo
 func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *command.Error) {
 	held := n.Replica(shard)
 	if held != nil && n.awaitsTime(c, held) {
-		return errCountingOutage
+		return n.awaitTime(c, shard)
 	}
 	if held == nil || !held.Serve(c) {
 		return errNoReplica

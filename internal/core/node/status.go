@@ -49,7 +49,7 @@ func (n *Node) Status() status.Node {
 	}
 	now := n.Clock.Reading()
 	report.TimeDoubtMilliseconds = now.Latest.Sub(now.Earliest).Milliseconds()
-	report.AwaitsTime = n.behindSince != 0 && n.stampsTooEarly()
+	report.AwaitsTime = n.refusesForTime()
 	report.Counters["keys read by the core"] = uint64(n.Cache.Waits())
 	report.Counters["keys fetched"] = uint64(n.Cache.Fetched())
 	report.Counters["reads from disk"] += n.loads.ended.Load()

@@ -207,11 +207,16 @@ func (p *Peers) KeptTime(boot uint64, uptime time.Duration) []byte {
 	w.Int(int64(node.time.lead.by))
 	w.Bool(node.clock.Reading().Sure || node.time.recalled.unbroken.known)
 	w.Stamp(node.time.lead.seenAt)
+	if word := &node.time.word; word.clock.known && node.time.logsGained && !node.clock.Reading().Sure {
+		w.Stamp(word.clock.low.at(node.clock.Elapsed()))
+		w.Bool(word.acceptsLoss)
+	}
 	return w.Bytes
 }
 
 // RecallTime takes a lower bound from an earlier process. It also lets a wall clock that was already slow
-// show how long the outage may have been. If the machine has not rebooted, its uptime says how long that was.
+// show how long the outage may have been. If the machine has not rebooted, its uptime says how long that was,
+// and so what an operator's clock reads by now.
 func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error {
 	node := p.lock()
 	defer p.unlock()
@@ -221,7 +226,8 @@ func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error
 	node.time.recalled = recollection{saved: true, wallLag: offset(r.Int())}
 	sameBoot, outage := r.Fixed() == boot && boot != 0, uptime-time.Duration(r.Int())
 	node.time.lead.by = offset(r.Int())
-	if wasKept := r.Bool(); sameBoot && outage >= 0 {
+	wasKept, measured := r.Bool(), sameBoot && outage >= 0
+	if measured {
 		drift := outage / slewDivisor
 		now := then.Add(outage - drift)
 		if wasKept {
@@ -232,6 +238,10 @@ func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error
 	}
 	if r.More() {
 		node.time.lead.seenAt = r.Stamp()
+	}
+	if r.More() && measured {
+		node.time.word.clock = boundsOf(r.Stamp().Add(outage), node.clock.Elapsed(), 0)
+		node.time.word.acceptsLoss = r.Bool()
 	}
 	return r.Err()
 }

@@ -101,8 +101,8 @@ type timekeeping struct {
 	lead         wallsLead
 	recalled     recollection
 	unwitnessed  unwitnessed
-	logsGained   bool                     // as in hlc.Reading
-	operator     bounds                   // the clock that came with an operator's word, if any has
+	logsGained   bool // as in hlc.Reading
+	word         word
 	struck       map[topology.NodeID]bool // by an operator; never changed in place
 	walls, times poll                     // reused from one tick to the next
 }
@@ -158,7 +158,7 @@ func (p *knowledge) calibrate() {
 	walls := p.pollWalls()
 	kept, sure := offsetOf(p.clock.Physical(), now), p.clock.Reading().Sure
 	var told bounds
-	var behind bool
+	var behind time.Duration
 	t.unwitnessed.allowance = 0
 	if sure {
 		if kept = p.steer(kept, walls); walls.known {
@@ -170,10 +170,13 @@ func (p *knowledge) calibrate() {
 			told.low = told.estimate(p.vitals.wall.low)
 		}
 		if kept = max(kept, told.low); !told.known {
-			kept, behind = p.countOutage(kept)
+			kept = p.countOutage(kept)
 		}
 	}
 	kept = max(kept, offsetOf(p.clock.Latest(), now)-micros(longestLead))
+	if !sure {
+		behind = p.uncounted(kept, told)
+	}
 
 	latest := kept
 	if !sure {

@@ -13,8 +13,8 @@ import (
 // between the slowest and the fastest. It leaves out those that read earlier than the disks, and so are surely wrong.
 //
 //   - No lifetime ends before the slowest clock says so, and only if the clocks are believed (testimony.believed).
-//   - No write gets a timestamp that is over clocksAgreeWithin before the latest that any clock can mean (latestByAnyClock).
-//     It waits instead (node/outage.go).
+//   - No write gets a timestamp from before its arrival, by the latest that any clock can mean (uncounted).
+//     It waits instead (node/outage.go). That holds after an operator's word too, on any disks.
 //   - The node counts only once it serves, and has had time to hear whoever is in reach.
 //   - It stays unsure, so it gives the time to nobody, and takes it from the first witness.
 //
@@ -31,6 +31,10 @@ const (
 	listenFirst = 2 * time.Second
 	// clockSlack is how far a right clock may read from the time that a node has.
 	clockSlack = sureWithin + longestLead
+	// stampSlack is how early a timestamp may be with no wait. A read may show a key as long after its deadline.
+	stampSlack = 50 * time.Millisecond
+	// unbounded is longer than any request can wait.
+	unbounded = 24 * time.Hour
 )
 
 // unwitnessed is the state of countOutage.
@@ -49,24 +53,42 @@ func (p *Peers) ServeUnwitnessed() {
 	node.time.unwitnessed.serves = true
 }
 
-// countOutage returns the time of a node that has no witness. Behind means that some clock makes it later.
-func (p *knowledge) countOutage(kept offset) (counted offset, behind bool) {
+// countOutage returns the time of a node that has no witness, or has only an operator's word and hears too few clocks to be sure.
+func (p *knowledge) countOutage(kept offset) offset {
+	if word := &p.time.word; word.clock.known {
+		return max(kept, word.confirmed)
+	}
 	u := &p.time.unwitnessed
 	clocks := p.hearTestimony(kept - micros(clockSlack))
-	if clocks.heard == 0 || len(p.pollUptimes()) > 0 || p.time.operator.known {
-		return kept, false
+	if len(p.pollUptimes()) > 0 || !clocks.believed(kept) || clocks.slowest <= kept {
+		return kept
 	}
-	if clocks.believed(kept) && clocks.slowest > kept {
-		if u.shownAt == 0 {
-			u.shownAt = p.clock.Elapsed()
-		}
-		if u.serves && p.clock.Since(u.shownAt) >= listenFirst {
-			kept = clocks.slowest
-		} else if clocks.slowest-kept > micros(clockSlack) {
-			return kept, true
+	if u.shownAt == 0 {
+		u.shownAt = p.clock.Elapsed()
+	}
+	if u.serves && p.clock.Since(u.shownAt) >= listenFirst {
+		return clocks.slowest
+	}
+	return kept
+}
+
+// uncounted returns how much of an outage the time of an unsure node may leave out, given what askTime has told it.
+func (p *knowledge) uncounted(kept offset, told bounds) time.Duration {
+	word := &p.time.word
+	var latest offset
+	switch {
+	case word.acceptsLoss || len(p.pollUptimes()) > 0:
+		return 0
+	case word.clock.known: // if most clocks were behind the cluster's time, a right one is too
+		latest = p.latestBy(word.clock)
+	case told.known || !p.anyoneRecalls():
+		return 0
+	default:
+		if latest = p.latestByAnyClock(); latest < kept-micros(clockSlack) {
+			return unbounded
 		}
 	}
-	return kept, p.latestByAnyClock()-kept > micros(clocksAgreeWithin)
+	return time.Duration(min(max(0, latest-kept-micros(stampSlack)), micros(unbounded))) * time.Microsecond
 }
 
 // latestByAnyClock returns the latest that the time can be if any clock in reach is right, or this machine's is as slow as it was.

@@ -38,7 +38,7 @@ func (p *knowledge) witness() witness {
 		return everyoneWitness
 	case living == 0 && !p.anyoneRecalls(): // as on data from before version 4, whose logs may need no operator
 		return everyoneWitness
-	case p.time.operator.known:
+	case p.time.word.clock.known:
 		return operatorWitness
 	}
 	return noWitness
@@ -70,7 +70,7 @@ const OperatorTolerance = 2 * time.Second
 
 // byOperator widens what the wall clocks tell of the time, for nodes that go on without some machine on an operator's word.
 func (p *knowledge) byOperator(told, walls bounds) bounds {
-	operator, tolerance := p.time.operator.low, micros(OperatorTolerance)
+	operator, tolerance := p.time.word.clock.low, micros(OperatorTolerance)
 	if operator < told.low-tolerance {
 		told.low = operator // the wall clocks may have jumped ahead
 	}
@@ -119,9 +119,26 @@ func (p *Peers) SetStruck(struck map[topology.NodeID]bool) {
 	node.time.struck = struck
 }
 
-// TakeOperatorClock takes the clock that came with an operator's word for a witness.
-func (p *Peers) TakeOperatorClock(operator hlc.Timestamp) {
+// word is what an operator's trust-disks has said of the time.
+type word struct {
+	clock bounds
+	// confirmed is a time that has come, by that clock and the nodes' own (JudgeClock), or zero.
+	confirmed offset
+	// acceptsLoss lets writes go on, though their timestamps may be too early.
+	acceptsLoss bool
+}
+
+// TakeOperatorClock takes the clock that came with an operator's word for a witness, and the part of it that is confirmed.
+func (p *Peers) TakeOperatorClock(operator, confirmed hlc.Timestamp) {
 	node := p.lock()
 	defer p.unlock()
-	node.time.operator = boundsOf(operator, node.clock.Elapsed(), 0)
+	now := node.clock.Elapsed()
+	node.time.word = word{clock: boundsOf(operator, now, 0), confirmed: offsetOf(confirmed, now)}
+}
+
+// AcceptEarlyStamps adds to the last word that writes are to go on, however much of an outage the time may leave out.
+func (p *Peers) AcceptEarlyStamps() {
+	node := p.lock()
+	defer p.unlock()
+	node.time.word.acceptsLoss = true
 }

@@ -672,6 +672,7 @@ func TestARegionThatReusedTimestampsStopsUntilItIsEmptied(t *testing.T) {
 		for _, machine := range s.in(ap) {
 			machine.Visit(func(n *node.Node) { n.TrustDisks(0, true) })
 		}
+		s.acceptEarlyStamps(s.in(ap))
 		s.Sleep(3 * time.Second)
 		s.visit(ap).gets(causal, "SET k forked", "OK")
 		heal()

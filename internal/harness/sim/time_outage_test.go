@@ -82,6 +82,7 @@ func TestALateStarterShortensNoLifetimeThatBeganAfterAPowerCut(t *testing.T) {
 				for _, machine := range first {
 					s.giveWordTo(machine, clocks.after, true)
 				}
+				s.acceptEarlyStamps(first)
 				s.Sleep(5 * time.Second)
 				due := s.Now() + 20*time.Second
 				s.visit(us).gets(strong, "SET lock ann NX EX 20", "OK")
@@ -283,6 +284,7 @@ func TestKeysExpireOnTimeInARegionThatRebootsInACutAfterTheClocksHaveStepped(t *
 		s.restartAfter(5*time.Second, s.in(ap))
 		s.Sleep(4 * time.Second)
 		s.giveWord(ap, step)
+		s.acceptEarlyStamps(s.in(ap))
 		s.visit(ap).gets(causal, "SET code 1234 EX 1", "OK")
 		s.Sleep(3 * time.Second)
 		s.visit(ap).gets(causal, "GET code", "nil")
@@ -299,6 +301,7 @@ func TestClocksThatARebootSetsRightInACutShortenNoLifetime(t *testing.T) {
 		s.restartAfter(30*time.Second, s.in(ap), 0, 0, 0)
 		s.Sleep(4 * time.Second)
 		s.giveWord(ap, 0)
+		s.acceptEarlyStamps(s.in(ap))
 		due := s.Now() + 8*time.Second
 		s.visit(ap).gets(causal, "SET hold ann EX 8", "OK")
 		heal()

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // In the scripts here the clocks were wrong before a power cut. Nothing tells the nodes whether it has set them right.
@@ -49,6 +47,15 @@ func TestAWriteAfterAnUnwitnessedOutageLastsIfOneFastClockIsSetRight(t *testing.
 	})
 }
 
+// The other two clocks read as if the power had been off for an instant.
+func TestAWriteAfterAnUnwitnessedOutageLastsIfOnlyAClockThatWasSetRightShowsIt(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, onLocalDisks, func(s scene) {
+		s.runWithSkew(time.Minute)
+		s.writesAreRefusedOrOutliveAnOutage(func() { s.restartAfter(0, s.in(ap), 0, -20*time.Second, -20*time.Second) })
+	})
+}
+
 func TestAWriteAfterAnUnwitnessedOutageLastsIfTheClocksAreSetOnceTheNodesRun(t *testing.T) {
 	t.Parallel()
 	stageWith(t, 1, onLocalDisks, func(s scene) {
@@ -63,7 +70,6 @@ func TestAWriteAfterAnUnwitnessedOutageLastsIfTheClocksAreSetOnceTheNodesRun(t *
 // The operator's clock may have gained as much as the nodes' had, so it confirms only the earliest that those can mean.
 func TestAWriteLastsAfterAnOperatorsWordThoughFastClocksWereSetRight(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "D3a", "HKEYS cart")
 	stageWith(t, 1, onLocalDisks, func(s scene) {
 		s.runWithSkew(15 * time.Second)
 		s.writesAreRefusedOrOutliveAnOutage(func() {

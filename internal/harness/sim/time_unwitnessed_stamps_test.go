@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
-	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 const outageCarts = 12
@@ -125,10 +124,9 @@ func TestAnOperatorsClockEndsTheWaitOfWritesForTheTime(t *testing.T) {
 	}
 }
 
-// The region knows that its clocks are wrong, and serves all the same.
+// The region knows that its clocks are wrong, and so cannot tell how long it was off.
 func TestAWriteAfterAnUnwitnessedOutageLastsThoughEveryClockReadsBeforeIt(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "D3a", "HKEYS cart")
 	stageWith(t, 1, onLocalDisks, func(s scene) {
 		s.writesAreRefusedOrOutliveAnOutage(func() { s.restartAfter(0, s.in(ap), -time.Hour, -time.Hour, -time.Hour) })
 	})

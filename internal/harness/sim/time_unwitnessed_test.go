@@ -100,6 +100,9 @@ func TestALifetimeLastsThoughTheClocksComeBackBehindTheDisks(t *testing.T) {
 	inEachBlackout(t, func(s scene, b blackout) {
 		s.Sleep(12 * time.Second)
 		end, holder := b.play(s, 20*time.Second, -time.Minute), s.visit(ap)
+		if b.level == causal { // a region that is cut off would refuse
+			s.acceptEarlyStamps(s.in(ap))
+		}
 		holder.insists(s, b.level, "SET lock ann NX EX 20", "OK")
 		end()
 		s.Sleep(2 * time.Second)

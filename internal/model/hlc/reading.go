@@ -9,8 +9,8 @@ type Reading struct {
 	Earliest, Latest Timestamp
 	// Sure means that the node keeps the cluster's time. The two bounds are then the same.
 	Sure bool
-	// Behind means that some wall clock shows an outage that Earliest leaves out, and nobody has witnessed. No log has it.
-	Behind bool
+	// Behind is how much of an outage that nobody has witnessed Earliest may leave out. No log has it.
+	Behind time.Duration
 	// Lead is how far that time is ahead of the wall clocks.
 	Lead time.Duration
 	// Gained is how far an unsure node recalls those clocks to have been ahead of the time.

@@ -419,7 +419,8 @@ func (o *Overview) findNodeProblems() {
 		}
 		if report.AwaitsTime {
 			o.addProblem(answer.Name+" cannot tell how long it was off, and refuses writes.",
-				"Heal the cut, or bring back the absent machines. Or check your own clock, and run `tidemark trust-disks`.")
+				"Heal the cut, or bring back the absent machines. Or check your own clock, and run `tidemark trust-disks`. "+
+					"If this lasts, set any wrong clock and restart its node, or risk the new writes by adding --accept-loss.")
 		} else if report.servesInDoubt() {
 			o.addProblem(fmt.Sprintf("%s cannot tell how long it was off, so the time is in doubt by %s.", answer.Name, duration(report.TimeDoubtMilliseconds)),
 				"Keys with a TTL may be refused, or expire late. Bring back the absent machines. Or restart this node if its clock was wrong and is now right, and run `tidemark trust-disks`.")

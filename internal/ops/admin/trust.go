@@ -23,6 +23,8 @@ const StrongLogsFlag = "risk-strong-writes"
 type Trust struct {
 	// InStrongLogs is that flag.
 	InStrongLogs bool
+	// AcceptLoss lets writes go on though the clocks leave it in doubt whether their timestamps are too early.
+	AcceptLoss bool
 
 	regions []string
 	running []Member
@@ -100,8 +102,15 @@ If it is not so, reads there can miss acknowledged writes, even with their token
 and writes that only those disks or an absent machine held are lost for good. A
 shard can also stop there until its copies are emptied. If in doubt, wait for the
 other regions, or for the absent machines. This machine's clock must be right,
-since new writes will be stamped no earlier than it.
+since no new write will be stamped earlier than it.
 `)
+	if t.AcceptLoss {
+		text.WriteString(`
+With --accept-loss that last rule is lifted: writes would go on at the earliest time
+that the clocks can mean. If that is too early, a deadline or a write from a region
+that is out of reach can later prevail over an acknowledged write that followed it.
+`)
+	}
 	if t.InStrongLogs {
 		text.WriteString(`
 The word would also count in the strong logs, which all regions share. If it is
@@ -156,6 +165,9 @@ func (t *Trust) Give(ctx context.Context, output io.Writer) error {
 	if t.InStrongLogs {
 		words = append(words, "STRONG-LOGS")
 	}
+	if t.AcceptLoss {
+		words = append(words, "ACCEPT-LOSS")
+	}
 	failures := make([]error, len(t.running))
 	var telling sync.WaitGroup
 	for index, member := range t.running {
@@ -200,6 +212,13 @@ func (t *Trust) ReportService(ctx context.Context, timeout time.Duration, output
 		} else {
 			fmt.Fprintf(output, "Still not serving in %s: %s. `tidemark status` says why.\n",
 				region, describeShards(stopped))
+		}
+	}
+	refuses := func(answer Answer) bool { return answer.Report != nil && answer.Report.AwaitsTime }
+	for slices.ContainsFunc(Survey(ctx, t.running), refuses) {
+		if time.Sleep(pollInterval); time.Now().After(deadline) || ctx.Err() != nil {
+			fmt.Fprintln(output, "Writes are still refused, since the clocks leave the time in doubt. `tidemark status` says what to do.")
+			break
 		}
 	}
 	return nil

@@ -107,10 +107,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.strikeEarlierDisks(words[1])
 	case is("STRIKE", 4) && strings.EqualFold(words[2], "REPLACED-BY"):
 		return h.strikePredecessor(words[1], words[3])
-	case is("TRUST-DISKS", 2):
-		return h.trustDisks(words[1], false)
-	case is("TRUST-DISKS", 3) && strings.EqualFold(words[2], "STRONG-LOGS"):
-		return h.trustDisks(words[1], true)
+	case is("TRUST-DISKS", 2), is("TRUST-DISKS", 3), is("TRUST-DISKS", 4):
+		return h.trustDisks(words[1], words[2:])
 	case is("MAP", 1):
 		return encode(h.layout.Load())
 	case is("ADD", 2), is("DRAIN", 2), is("DISMISS", 2), is("REMOVE", 2):
@@ -133,7 +131,7 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.backups.Run(ctx, words[1:])
 	}
 	return "", fmt.Errorf("TIDEMARK supports STATUS, TOP, SIZES, NODES, MAP, RELOAD [DIGESTS], FENCE, ERASE, TOKEN-KEY, UPGRADE, " +
-		"CHECK-RESTART, TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | EARLIER-DISKS | REPLACED-BY <host>], " +
+		"CHECK-RESTART, TRUST-DISKS <microseconds> [STRONG-LOGS] [ACCEPT-LOSS], STRIKE <node> [POWERED-OFF | EARLIER-DISKS | REPLACED-BY <host>], " +
 		"FEED ADD or REMOVE <prefix>, RELEASE <shard> <region>, and ADD, DRAIN, DISMISS or REMOVE <node>")
 }
 
@@ -205,7 +203,18 @@ func (h *host) giveUpDamaged() (string, error) {
 }
 
 // trustDisks takes an operator's word, and the operator's wall clock in microseconds.
-func (h *host) trustDisks(clock string, inStrongLogs bool) (string, error) {
+func (h *host) trustDisks(clock string, options []string) (string, error) {
+	var inStrongLogs, acceptsLoss bool
+	for _, option := range options {
+		switch strings.ToUpper(option) {
+		case "STRONG-LOGS":
+			inStrongLogs = true
+		case "ACCEPT-LOSS":
+			acceptsLoss = true
+		default:
+			return "", fmt.Errorf("TRUST-DISKS takes STRONG-LOGS and ACCEPT-LOSS, not %.64q", option)
+		}
+	}
 	microseconds, err := strconv.ParseUint(clock, 10, 64)
 	if err != nil {
 		return "", fmt.Errorf("the time must be in microseconds since 1970, not %.64q", clock)
@@ -214,6 +223,9 @@ func (h *host) trustDisks(clock string, inStrongLogs bool) (string, error) {
 	ran := h.loop.try(func() {
 		var vetted hlc.Timestamp
 		if vetted, err = h.core.VetOperatorClock(operatorClock); err == nil {
+			if acceptsLoss {
+				h.core.Peers.AcceptEarlyStamps()
+			}
 			h.core.TrustDisks(vetted, inStrongLogs)
 		}
 	})
@@ -223,7 +235,7 @@ func (h *host) trustDisks(clock string, inStrongLogs bool) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	h.Logger.Warn("an operator vouched that this node's disk was not restored", "in_strong_logs", inStrongLogs,
+	h.Logger.Warn("an operator vouched that this node's disk was not restored", "in_strong_logs", inStrongLogs, "accepts_loss", acceptsLoss,
 		"operator_clock_ahead", operatorClock.Sub(ownClock).Round(time.Millisecond))
 	return "OK", nil
 }

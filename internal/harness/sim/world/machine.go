@@ -268,7 +268,7 @@ func (m *Machine) TrustDiskInRegion() { m.trustDisk(false) }
 
 func (m *Machine) trustDisk(inStrongLogs bool) {
 	m.Visit(func(n *node.Node) {
-		n.Peers.TakeOperatorClock(hlc.At(m.world.Wall()))
+		n.Peers.TakeOperatorClock(hlc.At(m.world.Wall()), hlc.At(m.world.Wall()))
 		n.TrustDisks(hlc.At(m.world.Wall()), inStrongLogs)
 	})
 }
