@@ -39,3 +39,10 @@ An independent test of the operator's tools followed its advice, and stayed bloc
 | Two regions are struck | Strike them | No strike helps until most of the members run. `strike` says so too |
 
 **Tests.** `TestEmptyMachinesInAStruckRegionEndTheWaitOfOneThatWasEmptied`, `TestStatusSaysThatStrikingTwoRegionsEndsNothing` and `TestStatusAdvisesNoSecondStrikeWhereTooFewMembersRun`.
+
+## It refuses every level
+
+An independent review of the known issues found that the entry understated this. A regional log with no proven disk recovers only through its register, which is in the strong log. So while the strong logs wait,
+the regions that lost power serve nothing at any level. The entry now says so, and `TestRegionsThatLostPowerServeWeakerRequestsWithoutAMachineThatHoldsNoneOfTheShard` is marked with it.
+
+To recover without the register is no cure. The region's disks may be snapshots from before an unclean recovery that only the register knows of, and they would then fork its history. That is the wait of a region that loses power in a cut (W9), for the same reason.

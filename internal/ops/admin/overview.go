@@ -117,6 +117,7 @@ func Summarize(answers []Answer) *Overview {
 	o.Warnings = append(o.Warnings, benchWarnings(answers)...)
 	o.Warnings = append(o.Warnings, erasureWarnings(answers)...)
 	o.Warnings = append(o.Warnings, asideWarnings(o.Regions, answers)...)
+	o.Warnings = append(o.Warnings, undeclaredDiskWarnings(answers)...)
 	o.Healthy = len(o.Problems) == 0
 	return o
 }

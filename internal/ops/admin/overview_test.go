@@ -15,7 +15,7 @@ func healthy() (answers []Answer) {
 		return status.Group{Role: map[bool]string{true: "leader", false: "follower"}[leads], Applied: 10}
 	}
 	for _, name := range []string{"us-1", "us-2", "eu-1", "ap-1"} {
-		report := &Report{Node: status.Node{Name: name, Ready: true}}
+		report := &Report{Node: status.Node{Name: name, Ready: true}, LocalDisk: true}
 		for shard := range 3 {
 			report.Replicas = append(report.Replicas, status.Replica{Shard: shard, Regional: role(name != "us-2"), Strong: role(name == "eu-1")})
 		}
