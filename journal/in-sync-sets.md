@@ -1,5 +1,7 @@
 # Two of a shard's machines die at once
 
+In-sync sets were built, released off by default in version 5, and [taken out](#why-they-were-taken-out) for version 6. [The patch](in-sync-sets.patch) puts them back.
+
 ## The problem
 
 A write commits on two disks of three. If those two die together, the third cannot say what it lacks, so the shard's stream stops. The other regions then
@@ -74,12 +76,12 @@ that sets out to go alone makes that promise.
 Fifteen nodes on four cores ran `shop` at 1,500 requests a second, beside counters on the stopped shards and ten checkouts a second that then went abroad.
 Two of `us`'s machines were killed at once in two runs, and stopped with SIGSTOP in a third. The last slow or failed checkout ended after 2.1, 1.7 and 2.0 s.
 `eu` showed every acknowledged increment while the two were away, and the audit of `shop` passed. Writes were back 0.4 to 1.3 s after the machines.
-The standing check's `two-at-once` then passed nine rounds of nine. [Performance](../docs/performance.md#in-sync-sets) has the cost on 15 healthy nodes.
+The standing check's `two-at-once` then passed nine rounds of nine. On 15 healthy nodes at 150,000 requests a second, a write's p50 and p99 were 3.8 and 7.4 ms with sets, and 3.9 and 7.8 without.
 
 The independent test also measured the price of the longer allowance. A follower that stalls for 50 ms in every 500 is never excused, and its shard's write p99 is 48 ms against 6.
 With 150 ms in every 1,200 it is taken back each second, and the p99 is 79 to 180 ms against 5. A back-off that grows only for a member that is later than its neighbours might give both, and was not tried.
 
-## Why it is off
+## Why it was off
 
 Two late tests spoke against it.
 
@@ -93,3 +95,28 @@ So nothing is exposed while the register is closed and another member of the set
 The first history then passed four rounds of four on real processes. [The last check](last-check.md#two-machines-at-once) played each once more on processes. Both waited before the mends and neither did afterwards, and no write was lost.
 
 What stays is that a busy fleet excuses too often. An arbiter could record the index from which a member is missing, so that one which has since caught up may still claim. That was not built.
+
+## Why they were taken out
+
+They were to be turned on if they held on busy machines. We ran 589c5d0e with sets on, as 15 nodes on three cores of a machine whose load average was 170 to 190 on 32 cores.
+
+| run | outcome |
+| --- | --- |
+| 9,000 requests a second and no fault, twice for 25 s | A member was missing from its set in 15 of 553 and 27 of 525 samples. Members were left out 39 and 52 times |
+| The same load, with two neighbours stopped at once for 5 s. That takes two machines from four shards | All four went on alone in 14 trials of 15. In the other, one did not |
+| The standing check's `two-at-once`, with the folders in memory | It passed three runs of three, with 1,143 to 1,439 changes of a set in each |
+| The same on a saturated disk | It failed two runs of three, by refusals alone. The survivors had gone on alone there, so the disk may be to blame |
+
+So they worked most of the time, which is not enough. One shard that stops holds back its whole region, so the chance of a missing member is paid once for each shard that the two machines share.
+On 36 machines that was twenty shards, and ten stopped. Sets also do nothing in a region of three or four, or for the commonest trigger, which is a power cut from which one machine does not return.
+
+| way to finish them | verdict |
+| --- | --- |
+| An arbiter records the index from which a member is missing, and lets it claim once it has caught up | It must know that it has caught up with all that was applied, and only the two dead machines know where that ended. The record would shorten only the wait before a member is taken back |
+| Excuse later, or never | A write then waits for the slowest of three machines, which is what a quorum is there to avoid |
+| Leave them off | About 800 lines in the paths of every commit, read and recovery, which no default runs |
+
+**What stays** is what version 5's data and nodes need (`consensus/in_sync.go`). A log's sets are still read, and a recovery still takes a set's silent member for a possible lone voter.
+A node of the earlier release with sets on could go on alone, believing that nobody has applied what it lacks. So a member of this release applies nothing, ends no read and changes no voter while its log ends with a set,
+and gives up its vote if it comes to lead. Operators who had sets on must therefore turn them off before a rolling upgrade. If they forget, requests are refused and none is answered wrongly.
+`TestThisReleaseShowsNothingWhileThePreviousOneKeepsAnInSyncSet` runs both releases. Thirty seeds gave the same digest before and after the removal.

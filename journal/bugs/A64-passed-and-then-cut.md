@@ -14,7 +14,7 @@ An answer for that key is right in the first, and in the second shows an effect 
 **Attempt.** With no shard ever passed, the test passes. But then one stopped shard keeps all new writes of the other regions from showing on every shard of its region, cut or no cut, and
 `TestAStoppedShardHoldsUpNoOther` fails. That is the commoner fault, so it was left out. Whether a cut will follow cannot be known when the shard is passed.
 To give both, some other machine of the region would have to keep the stopped shard's streams. That was not built.
-With [in-sync sets](../in-sync-sets.md) the test's shard goes on alone and keeps receiving, so its client is served. The bug stays wherever a shard still stops.
+[In-sync sets](../in-sync-sets.md) let the test's shard go on alone and keep receiving, but they have been taken out.
 
 **Test.** `TestAShardThatWasPassedServesItsOwnClientsIfItResumesInACut`, marked as known to fail.
 

@@ -34,16 +34,10 @@ type local struct {
 
 func startDev(t *testing.T, dir string, nodesPerRegion int, flags ...string) local {
 	t.Helper()
-	return startDevWith(t, nil, dir, nodesPerRegion, flags...)
-}
-
-// startDevWith adds to the nodes' environment.
-func startDevWith(t *testing.T, environment []string, dir string, nodesPerRegion int, flags ...string) local {
-	t.Helper()
 	devtest.ShowLogsOnFailure(t, dir)
 	port := devtest.Ports(t, (&dev.Options{NodesPerRegion: nodesPerRegion}).PortCount())
 	arguments := append([]string{"dev", "--dir", dir, "--nodes", fmt.Sprint(nodesPerRegion), "--port", fmt.Sprint(port)}, flags...)
-	cluster := local{launchWith(t, environment, filepath.Join(dir, "dev.log"), arguments...), t, dir}
+	cluster := local{launch(t, filepath.Join(dir, "dev.log"), arguments...), t, dir}
 	if !cluster.lines.Scan() || !strings.HasPrefix(cluster.lines.Text(), "ready") {
 		t.Fatalf("dev printed %q, not ready", cluster.lines.Text())
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/admin"
-	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 // With five nodes to a region there are ten shards. us-1 and us-2 share those numbered 0, 4, 5 and 9, and us-3 to us-5 have shard 2.
@@ -69,37 +68,9 @@ func TestASecondDeathStopsOnlyWeakerWritesToItsShards(t *testing.T) {
 	await(t, last, "CAUSAL - SET "+key+" again", "OK")
 }
 
-func TestTwoDeathsAtOnceStopOnlyWeakerWritesToTheirShards(t *testing.T) {
-	t.Parallel()
-	cluster := startDevWith(t, []string{host.InSyncSetsVariable + "=1"}, t.TempDir(), ringNodes)
-	last, key := cluster.node("us-3").Addr, keyInShard(sharedShard, "k")
-	await(t, last, "CAUSAL - SET "+key+" kept", "OK")
-	awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {
-		inSync := 0
-		for _, node := range overview.Nodes {
-			if node.Report != nil && node.Region == "us" {
-				for _, replica := range node.Report.Replicas {
-					inSync += len(replica.Regional.InSync)
-				}
-			}
-		}
-		return inSync == ringShards*topology.CopiesPerRegion
-	})
-	cluster.faultEach("crash", "us-1", "us-2")
-
-	await(t, last, "CAUSAL - SET "+keyInShard(sharedShard, "other")+" v", "NOQUORUM only one")
-	eventually(t, cluster.checkOut)
-	expect(t, cluster.node("eu-1").Addr, "CAUSAL - GET "+key, "kept")
-	fails(t, "us-3 is the only machine left in us", "status", "--dir", cluster.dir)
-
-	cluster.faultEach("start", "us-1", "us-2")
-	await(t, last, "CAUSAL - SET "+key+" again", "OK")
-	cluster.awaitHealthy()
-}
-
 func TestReleasingStoppedShardsLetsTheirRegionCheckOut(t *testing.T) {
 	t.Parallel()
-	cluster := startDevWith(t, []string{host.InSyncSetsVariable + "=0"}, t.TempDir(), ringNodes) // or no shard would stop
+	cluster := startDev(t, t.TempDir(), ringNodes)
 	fails(t, "has not stopped in us", "release", "0", "us", "--dir", cluster.dir)
 	fails(t, "numbered 0 to 9", "release", "10", "us", "--dir", cluster.dir)
 	fails(t, "no region called", "release", "0", "mars", "--dir", cluster.dir)

@@ -15,7 +15,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/slot"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 // share counts requests, and those of them that failed.
@@ -65,7 +64,7 @@ const heldBack = "held back: "
 func stopShards(t *testing.T, demandHeldBack bool) {
 	for _, killed := range [][]string{{"us-1", "us-3"}, {"us-1", "us-2", "us-3"}} {
 		t.Run(fmt.Sprintf("nodes=%d/killed=%d", *wide, len(killed)), func(t *testing.T) {
-			needs := setup{nodesPerRegion: *wide, environment: []string{host.InSyncSetsVariable + "=0"}} // or two deaths would stop no shard
+			needs := setup{nodesPerRegion: *wide}
 			play(t, needs, func(s *stage) { s.measureBlastRadius(killed, demandHeldBack) })
 		})
 	}

@@ -94,7 +94,6 @@ type stage struct {
 type setup struct {
 	nodesPerRegion, backlogKiB, items int
 	roundTrips                        [3]time.Duration
-	environment                       []string
 }
 
 // newStage starts a cluster, as yet with no traffic.
@@ -105,7 +104,7 @@ func newStage(t *testing.T, needs setup) *stage {
 	}
 	options := dev.Options{
 		Binary: s.program, NodesPerRegion: needs.nodesPerRegion,
-		BacklogKiB: needs.backlogKiB, RoundTrips: needs.roundTrips, Environment: needs.environment,
+		BacklogKiB: needs.backlogKiB, RoundTrips: needs.roundTrips,
 	}
 	s.cluster = devtest.Start(t, options)
 	members, err := s.cluster.Members()

@@ -9,9 +9,8 @@ import (
 // These scenarios demand service where nothing is in doubt: causal requests must keep working in any region that is reachable.
 func init() {
 	watch(map[string]scenario{
-		"stopped-shard":            {play: (*run).stoppedShard, nodes: 5, env: noInSyncSets},
-		"release":                  {play: (*run).releases, nodes: 5, env: noInSyncSets},
-		"two-at-once":              {play: (*run).twoAtOnce, nodes: 5, env: []string{"TIDEMARK_IN_SYNC_SETS=1"}},
+		"stopped-shard":            {play: (*run).stoppedShard, nodes: 5},
+		"release":                  {play: (*run).releases, nodes: 5},
 		"lone-voter":               {play: (*run).loneVoter, nodes: 5},
 		"dead-and-lagging":         {play: (*run).deadAndLagging, dur: 100 * second},
 		"hung-disk":                {play: (*run).hungDisks, dur: 80 * second},
@@ -20,9 +19,6 @@ func init() {
 		"trust-while-strong-waits": {play: (*run).trustWhileStrongWaits},
 	})
 }
-
-// noInSyncSets is for the scenarios in which two deaths must stop a shard, as they do where no set can be kept.
-var noInSyncSets = []string{"TIDEMARK_IN_SYNC_SETS=0"}
 
 func others(reg string) []string {
 	return slices.DeleteFunc(slices.Clone(regions), func(s string) bool { return s == reg })
@@ -98,23 +94,6 @@ func (r *run) loneVoter() {
 		})
 	}
 	r.cutOffInTurn()
-}
-
-// twoAtOnce is loneVoter with no time between the two, and five seconds in which to recover.
-func (r *run) twoAtOnce() {
-	for _, verb := range []string{"crash", "isolate", "kill"} {
-		reg := one(r.rng, regions)
-		down := r.shard(reg)[:2]
-		r.round(fmt.Sprintf("%s %s and %s at once", verb, down[0], down[1]), func() {
-			sound, _ := r.withoutMachines(down)
-			r.all(verb, down...)
-			r.sleep(grace)
-			begun := r.now()
-			r.owe(5*second, strong, "visitors", "P40")
-			r.owed(begun, append(both(others(reg)[0], others(reg)[1]), "P10")...)
-			r.owed(begun, append(sound, causal, "P40")...)
-		})
-	}
 }
 
 // cutOffInTurn is a round of loneVoter in which the two still hear each other. The second leads, and so never misses the first.

@@ -67,7 +67,6 @@ func main() {
 		err = errors.New("give -bin and a known -scenario; see -h")
 	} else if r.dir, err = makeFolder(all.out, h); err == nil {
 		r.dur, r.lossy, r.volumes, r.secure = cmp.Or(r.dur, sc.dur), sc.lossy, sc.volumes, slices.Contains(sc.args, "--secure")
-		r.env = sc.env
 		r.args = append([]string{"--nodes", fmt.Sprint(cmp.Or(*nodes, sc.nodes, 3)), "--port", fmt.Sprint(all.port), "--rtt", cmp.Or(*rtt, sc.rtt, "40,60,80")}, sc.args...)
 		if *backlog != "" {
 			r.args = append(r.args, "--backlog-kib", *backlog)

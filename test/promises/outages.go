@@ -31,7 +31,7 @@ func init() {
 		"second-reboot":     {play: (*run).secondReboot},
 		"no-show":           {play: (*run).noShow},
 		"majority-reboots":  {play: (*run).majorityReboots},
-		"two-dead":          {play: (*run).twoDead, nodes: 5, env: noInSyncSets},
+		"two-dead":          {play: (*run).twoDead, nodes: 5},
 		"rollback-in-cut":   {play: (*run).rollbackInCut, nodes: 5},
 	})
 }

@@ -28,7 +28,7 @@ func (g *Group) applyCommitted() {
 	for len(m.unapplied) > 0 && budget.bytes > 0 && !g.checkpointOverdue() {
 		message := m.unapplied[0]
 		for ; len(message.Entries) > 0 && budget.bytes > 0; message.Entries = message.Entries[1:] {
-			if m.inSync.holdsEntry(g, message.Entries[0].GetIndex()) || g.awaitsKeys(message.Entries[0]) {
+			if g.boundByInSyncSet() || g.awaitsKeys(message.Entries[0]) {
 				g.log.Evict(g.applied.Index)
 				g.maybeCheckpoint()
 				return

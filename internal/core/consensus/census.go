@@ -12,7 +12,6 @@ import (
 // Outsider is a machine that is not in a group's roster, but could be by another map.
 type Outsider struct {
 	Machine       topology.NodeID
-	Rack          string
 	Dead, Removed bool // as the map says
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 // If all of a shard's machines return on empty disks, nothing that they have tells them from those of a new cluster. So from
@@ -66,7 +67,9 @@ func (f *FoundedShards) hear(log peers.Address, a recovery.Answer) {
 		return
 	}
 	f.known[log.Shard] = true
-	putRow(f.host, foundedRow(log.Shard), []byte{1}, nil)
+	batch := new(disk.Batch)
+	batch.Put(foundedRow(log.Shard), []byte{1})
+	f.host.Log.Write(batch, nil)
 }
 
 // vouchesFor reports whether a census of a log should be told that the log has been founded.

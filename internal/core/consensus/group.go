@@ -93,8 +93,6 @@ type Host struct {
 	LogLost bool
 	// AtLeisure, unless nil, reports whether the lane has so little to do that a frame which waited would gather nothing more.
 	AtLeisure func() bool
-	// InSyncSets is as in node.Limits.
-	InSyncSets bool
 	// Retiring means that the process is about to stop, and waits to lead nothing.
 	Retiring bool
 	// Struck holds the silent machines that an operator has given up on, and PoweredOff those of them that are said not to be running.
@@ -129,8 +127,6 @@ type Host struct {
 	// These are as in node.Limits.
 	ArchiveBytes    int64
 	DownloadsAtOnce int
-
-	Arbiter Arbiter
 
 	// RegionalCommands counts those that the regional logs have applied, as a measure of the load.
 	RegionalCommands int
@@ -273,7 +269,7 @@ type member struct {
 	followerCommit followerCommit
 	election       election
 	leading        leading
-	inSync         inSync
+	warnedOfSet    bool // see tickInSyncSet
 }
 
 // Open starts a member on whatever the stores hold.
@@ -425,12 +421,8 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 		return handle(r, from, decodeEnvelope, g.onRaft)
 	case proposalMessage:
 		return handle(r, from, decodeProposal, g.onProposal)
-	case receiptMessage:
-		return handle(r, from, decodeReceipt, func(_ topology.NodeID, latest receipt) { g.member.inSync.noteReceipt(latest) })
-	case petitionMessage:
-		return handle(r, from, decodePetition, func(from topology.NodeID, p petition) { g.member.inSync.onPetition(g, from, p) })
-	case rulingMessage:
-		return handle(r, from, decodeRuling, func(from topology.NodeID, given ruling) { g.member.inSync.onRuling(g, from, given) })
+	case receiptMessage, petitionMessage, rulingMessage:
+		return nil
 	case loansMessage:
 		return g.onLoans(from, r)
 	case pressMessage:
@@ -497,7 +489,6 @@ func (g *Group) Tick() {
 	case m.leader == g.self:
 		g.tickLeader()
 		g.stepAside()
-		m.leading.inSync.giveUp(g)
 	default:
 		g.tickFollower()
 	}
@@ -509,7 +500,7 @@ func (g *Group) Tick() {
 		g.GiveUpDamaged()
 	}
 	g.proof.kept.save() // in case the version has risen
-	g.member.inSync.tick(g)
+	g.tickInSyncSet()
 	g.yieldToUncleanRecovery()
 	g.registerHosts()
 	g.tickRejoin()
@@ -570,9 +561,6 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 		if g.Alone() {
 			report.Alone = true
 			report.WaitingFor = g.namesBesidesOwn(cluster)
-		}
-		for _, voter := range g.member.inSync.excusals.Unexcused(g.history.InSync) {
-			report.InSync = append(report.InSync, cluster.Name(machineOf(voter)))
 		}
 		for _, absent := range g.moveWaitsFor() {
 			report.MoveWaitsFor = append(report.MoveWaitsFor, cluster.Name(absent))

@@ -55,7 +55,6 @@ type leading struct {
 	staysUntil     time.Duration                 // a leaver that has led in a laggard's place does not hand over before then
 	slowWrites     map[topology.NodeID]slowWrite // of the members whose last write was one
 	catchUp        catchUp
-	inSync         inSyncLeader
 	applied        map[topology.NodeID]report
 	serials        map[uint64]*serials // by Raft ID
 
@@ -173,7 +172,6 @@ func (g *Group) tickLeader() {
 		g.noteDiskDelays()
 		g.blameTrailers()
 		g.handOver()
-		m.leading.inSync.review(g)
 		g.beat()
 		g.dirty = true
 	}

@@ -128,8 +128,6 @@ func (s *Leftover) Receive(from topology.NodeID, body []byte) error {
 	switch kind := messageKind(r.Byte()); {
 	case kind == censusMessage:
 		s.host.answerCensus(s.address, from, s.copy)
-	case kind == petitionMessage:
-		return handle(r, from, decodePetition, func(from topology.NodeID, p petition) { s.host.Arbiter.hear(s.host, s.address, from, p) })
 	case kind == answerMessage:
 		return handle(r, from, recovery.DecodeAnswer, s.onAnswer)
 	case kind == leftoverFetchMessage && s.readable():
@@ -165,10 +163,6 @@ func (h *Host) ReceiveAsOutsider(from topology.NodeID, address peers.Address, bo
 	switch messageKind(r.Byte()) {
 	case censusMessage:
 		h.answerCensus(address, from, recovery.Copy{InUse: closing, Last: raftlog.Genesis})
-	case petitionMessage:
-		if p := decodePetition(r); r.Err() == nil {
-			h.Arbiter.hear(h, address, from, p)
-		}
 	case answerMessage:
 		if a := recovery.DecodeAnswer(r); r.Err() == nil {
 			h.FoundedShards().hear(address, a)

@@ -71,7 +71,7 @@ func (m *memento) decode(body []byte) {
 // MementoBytes returns the size of Host.Mementos for a cluster with this many shards.
 func MementoBytes(shards int) int { return logsBytes(shards) + shards*mementoBytes }
 
-// logsBytes returns the size of the first area. The second has a slot for each shard's arbiterMemento.
+// logsBytes returns the size of the first area. The second has a slot for each shard, which only the release of version.Fifth uses.
 func logsBytes(shards int) int { return shards * 2 * mementoBytes }
 
 func (m *memento) fields() [39]*uint64 {

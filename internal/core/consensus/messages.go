@@ -38,7 +38,7 @@ const (
 	leftoverFetchMessage
 	leftoverEntriesMessage
 	proposalMessage
-	// These follow only an entry that names an in-sync set, and so version.Fifth.
+	// Only the release of version.Fifth sends these, for its in-sync sets.
 	receiptMessage
 	petitionMessage
 	rulingMessage

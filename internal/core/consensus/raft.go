@@ -42,7 +42,7 @@ const (
 	lastPieceEntry
 	// versionedEntry is followed by a version, and then by one of the others (version.go).
 	versionedEntry
-	// inSyncEntry is proposed only once the log has version.Fifth.
+	// inSyncEntry is only read (in_sync.go).
 	inSyncEntry
 )
 
@@ -272,7 +272,6 @@ func (g *Group) drain(applying bool) {
 func (g *Group) persist(message *raftpb.Message) {
 	if len(message.Entries) > 0 {
 		g.appendToLog(message.Entries)
-		g.member.inSync.sendReceipt(g)
 	}
 	m, node, last := g.member, g.member.raft, g.log.Last()
 	g.writes.after(func() {

@@ -57,13 +57,7 @@ func (g *Group) startReadRound() {
 	started := &round{number: r.lastRound, ends: make([]logEnd, 0, len(g.config.Roster)), reads: r.next}
 	started.ends = append(started.ends, logEnd{id: g.member.id, last: g.log.Last()})
 	r.rounds, r.next = append(r.rounds, started), nil
-	asked := g.nearest(g.config.Seats / 2)
-	for _, voter := range loggedInSync(g).Members {
-		if machine := machineOf(voter); machine != g.self && !slices.Contains(asked, machine) {
-			asked = append(asked, machine)
-		}
-	}
-	for _, other := range asked {
+	for _, other := range g.nearest(g.config.Seats / 2) {
 		g.send(other, endRequestMessage, endRequest{started.number}.encode)
 		g.hurryRead(other)
 		started.widenAt = max(started.widenAt, now+g.Peers.RoundTrip(other)+g.config.Heartbeat/4)
@@ -124,7 +118,7 @@ func (g *Group) finishReads() {
 	if !g.CaughtUp() { // a recovery's proposer applies entries that may yet be dropped
 		return
 	}
-	for len(r.rounds) > 0 && g.hasPassed(r.rounds[0]) && !g.member.inSync.holdsRead(g, r.rounds[0]) {
+	for len(r.rounds) > 0 && g.hasPassed(r.rounds[0]) && !g.boundByInSyncSet() {
 		finished := r.rounds[0]
 		r.rounds = slices.Delete(r.rounds, 0, 1)
 		for _, waiting := range finished.reads {

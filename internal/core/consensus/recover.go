@@ -87,9 +87,6 @@ func (r *recoverer) tick() {
 	waited := r.Clock.Since(max(m.startedAt, m.heardAt))
 	poll := r.poll()
 	decision := recovery.Decide(poll)
-	if decision.Action != recovery.Elect {
-		r.member.excuseAbsent(poll)
-	}
 	if decision.Action != recovery.Recover || decision.Proposer != r.self {
 		r.undecidedAt = now
 		r.census.end()
@@ -102,9 +99,6 @@ func (r *recoverer) tick() {
 		return
 	}
 	if !r.heardOutsiders(decision) || r.mustWait(poll, decision, waited) {
-		return
-	}
-	if decision.InSync && !r.member.claimInSync() {
 		return
 	}
 	generation, ready := r.register.generationFor(decision)
@@ -148,11 +142,7 @@ func (r *recoverer) propose(decision recovery.Decision, generation uint64) {
 	if slices.ContainsFunc(decision.Participants, func(m *recovery.Member) bool { return m.Machine == r.self && m.Disk == recovery.Behind }) {
 		r.proof.forfeit()
 	}
-	if decision.InSync {
-		r.member.takeNewIDWithGrant() // for another attempt, since the others can apply nothing more meanwhile
-	} else {
-		r.member.takeNewID()
-	}
+	r.member.takeNewID()
 	if decision.Alone && !r.member.Alone() && r.Peers.Version() >= version.Fifth {
 		// The register may take this unclean recovery long after it was given up. The promise has any later recovery come after it.
 		r.proof.promiseTerm(term, r.self, decision.Lives())
@@ -281,9 +271,6 @@ func (r *recoverer) appendEntry() {
 	if a.decision.Alone {
 		r.logger.Warn("going on as the only voter; causal and eventual writes are refused until another member is back")
 		r.Counters["foundings by a lone voter"]++
-	}
-	if a.decision.InSync {
-		r.Counters["foundings by the last of an in-sync set"]++
 	}
 	foreseen := r.foreseeFetches()
 	r.endProposal()

@@ -26,13 +26,6 @@ type recoverable interface {
 	noteInterrupted()
 	afterWrites(func())
 
-	// These are for a log that has an in-sync set (in_sync.go).
-	excusals() recovery.Excusals
-	excuseAbsent(recovery.Poll)
-	mayClaimInSync() bool
-	claimInSync() (granted bool)
-	takeNewIDWithGrant()
-
 	// Only these two change the log.
 	takeLeftover(f *leftoverFetch, from topology.NodeID, theirs recovery.History)
 	startAfter(point raftlog.Point, entry []byte, foreseen []fetch)
@@ -73,19 +66,6 @@ func (g recoverableGroup) outlook() Outlook   { return g.ahead.toEndOf(g.Group) 
 
 func (g recoverableGroup) noteInterrupted()        { g.upToDate = false }
 func (g recoverableGroup) afterWrites(then func()) { g.writes.after(then) }
-
-func (g recoverableGroup) excusals() recovery.Excusals { return g.member.inSync.excusals }
-func (g recoverableGroup) excuseAbsent(poll recovery.Poll) {
-	g.member.inSync.excuseAbsent(g.Group, poll)
-}
-func (g recoverableGroup) mayClaimInSync() bool { return g.member.inSync.mayClaim(g.Group) }
-func (g recoverableGroup) claimInSync() bool    { return g.member.inSync.claim(g.Group) }
-
-func (g recoverableGroup) takeNewIDWithGrant() {
-	granted := g.member.inSync.grant
-	g.takeNewID()
-	g.member.inSync.grant = granted
-}
 
 func (g recoverableGroup) takeLeftover(f *leftoverFetch, from topology.NodeID, theirs recovery.History) {
 	f.take(g.Group, from, theirs)

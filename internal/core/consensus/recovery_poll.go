@@ -14,7 +14,6 @@ func (r *recoverer) poll() recovery.Poll {
 	poll := recovery.Poll{Slots: r.config.Seats, Isolated: r.regional() && !r.Peers.HearsEveryRegion()}
 	poll.HasOutsiders = len(r.config.Outsiders) > 0
 	poll.KnownFounded = r.knownFounded
-	poll.Excusals = r.member.excusals()
 	poll.Members = make([]*recovery.Member, 0, len(r.config.Roster))
 	for _, machine := range r.config.Roster {
 		answer, answered := r.member.answers()[machine]
@@ -35,7 +34,6 @@ func (r *recoverer) poll() recovery.Poll {
 			PredecessorOff: r.Clock.Elapsed() < r.PredecessorOffUntil[hosting],
 			DiskGivenUp:    r.diskGivenUp(machine),
 			Forgotten:      r.register.forgotten(machine),
-			InSync:         machine == r.self && r.member.mayClaimInSync(),
 		})
 	}
 	if r.config.Registry != nil {

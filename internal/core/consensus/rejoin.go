@@ -216,12 +216,8 @@ func (g *Group) swapVoters() {
 	}
 	// A change that cannot commit would only hide, from a recovery, which voters the group has.
 	remains := func(id uint64) bool { return !restarted[id] && !recovery.IsVacant(id) }
-	switch {
-	case len(changes) == 0 || !g.majorityOfVoters(remains):
-	case l.inSync.vacate(g):
+	if len(changes) > 0 && g.majorityOfVoters(remains) && !g.boundByInSyncSet() {
 		g.proposeSwap(changes, admitted)
-	default:
-		l.joins = joins
 	}
 }
 

@@ -110,11 +110,6 @@ type Limits struct {
 	SpreadLeaders      bool          // even where topology.Map.SharesLeader, so that three nodes meet what larger regions do
 	TombstoneGrace     time.Duration // extra time for which a deletion is kept once every region has it
 
-	// InSyncSets lets a shard's last machine in a region go on when the other two die together, so that the region's other shards keep
-	// their checkouts. It acts only in regions of five machines or more, where a follower that stalls then delays writes.
-	// It is off because a busy fleet excuses members too often. Turn it on once that is settled.
-	// Nodes may differ in it. See journal/in-sync-sets.md.
-	InSyncSets bool
 	// ArchiveBytes bounds the archived logs that catch up a member which was long away, for all the node's logs together.
 	ArchiveBytes int64
 	// DownloadsAtOnce bounds a node's long snapshots, and its moves. Each has one reader at its source and one writer here.
@@ -389,7 +384,6 @@ func (n *Node) tick() {
 	}
 	n.tickLeftovers()
 	n.FoundedShards().Tick(n.Cluster, n.shards)
-	n.Arbiter.Tick(n.Host.Host, n.shards)
 	n.tickLanes()
 	if n.Replaying() {
 		n.ReplayDivisor = n.Pace.ReplayDivisor(n.Clock.Elapsed())

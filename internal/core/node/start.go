@@ -124,7 +124,6 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 			Mementos: all.mementos, SaveMemento: all.saveMemento, LogLost: config.LogLost, LocalDisk: config.LocalDisk,
 			LiftStrike: n.liftStrike, CopyStores: n.copyStores, AskRemoved: n.askRemoved,
 			LogBytes: limits.LogBytes, ChunkBytes: limits.ChunkBytes, CheckpointInterval: limits.CheckpointInterval,
-			InSyncSets:   limits.InSyncSets,
 			ArchiveBytes: limits.ArchiveBytes, DownloadsAtOnce: limits.DownloadsAtOnce,
 		},
 		Cluster: own.Map, Frontier: frontier.New(own.Map, others, own.Clock), Cache: n.newCache(random),

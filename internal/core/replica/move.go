@@ -30,7 +30,7 @@ func (r *Replica) placements() (regional, strong consensus.Placement) {
 		if r.Cluster.Copies(id) < topology.CopiesPerRegion || slices.Contains(r.holders, id) {
 			continue
 		}
-		outsider := consensus.Outsider{Machine: id, Rack: node.Rack, Dead: node.Dead, Removed: node.State == topology.Removed}
+		outsider := consensus.Outsider{Machine: id, Dead: node.Dead, Removed: node.State == topology.Removed}
 		if strong.Outsiders = append(strong.Outsiders, outsider); node.Region == r.region {
 			regional.Outsiders = append(regional.Outsiders, outsider)
 		}

@@ -27,7 +27,6 @@ type Options struct {
 	Shards         int              // of a new cluster; default two for each node of a region
 	Lanes          int              // of each node; default as suits its share of the machine
 	StrongOnly     prefixes.Set     // as in the configuration; default those that it had last time
-	Environment    []string         // more for each node's, as NAME=VALUE
 	Skew           time.Duration    // of every wall clock, from the start
 	Log            io.Writer        // for progress; default none
 }

@@ -99,7 +99,6 @@ func (c *Cluster) spawn(id topology.NodeID) (*process, error) {
 	// A setting in the environment comes later, and wins.
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(3, 2*runtime.GOMAXPROCS(0)/(len(c.processes)+1)))}, os.Environ()...)
 	command.Env = append(command.Env, fmt.Sprint(host.CoresVariable, "=", shareOfCores(len(c.processes))))
-	command.Env = append(command.Env, c.options.Environment...)
 	if c.options.Lanes > 0 {
 		command.Env = append(command.Env, fmt.Sprint(host.LanesVariable, "=", c.options.Lanes))
 	}

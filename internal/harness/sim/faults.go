@@ -83,12 +83,7 @@ func (r *run) injectFaults() {
 	r.Until(time.Minute, func() bool { return !moving && !upgrading })
 }
 
-func (r *run) drawFault() func(*run) {
-	if r.result.Options.InSyncSets && r.Chance(0.5) {
-		return pick(r.Random, (*run).losePair, alone((*run).losePairAndMore))
-	}
-	return faults[pick(r.Random, r.shape.Faults...)]
-}
+func (r *run) drawFault() func(*run) { return faults[pick(r.Random, r.shape.Faults...)] }
 
 func (r *run) rest() { r.Sleep(spread(r.Random, 20*time.Millisecond, 1500*time.Millisecond)) }
 

@@ -71,10 +71,6 @@ func TestAStoppedShardHoldsUpNoCheckoutOrTokenOfItsOwnRegion(t *testing.T) {
 	stageWith(t, 2, sized(6, 12), checkOutBesideTwoDeaths)
 }
 
-func TestWithInSyncSetsTwoDeathsHoldUpNoCheckoutOrToken(t *testing.T) {
-	stageWith(t, 2, withInSyncSets(6, 12), checkOutBesideTwoDeaths)
-}
-
 func checkOutBesideTwoDeaths(s scene) {
 	s.Sleep(4 * time.Second)
 	dead, healthy := s.stopShard(5)

@@ -26,42 +26,6 @@ func (r *run) leaveLoneVoter() {
 	}
 }
 
-// losePair takes two of a shard's machines away at about the same moment, beside whatever else goes on.
-func (r *run) losePair() {
-	_, returns := r.takePairAway()
-	r.Sleep(r.Between(900*time.Millisecond, 3*time.Second))
-	r.bringBackInTurn(returns)
-}
-
-// losePairAndMore also troubles the one that is left.
-func (r *run) losePairAndMore() { r.outlast(r.takePairAway()) }
-
-// takePairAway stops the two, or lets them run on where only each other, and perhaps some of the region, hears them.
-// The third is often a little behind them, so that they hold entries which it lacks.
-func (r *run) takePairAway() (lone *world.Machine, returns []func()) {
-	region := r.anyRegion()
-	roster := r.shuffled(r.roster(r.anyShard(), region))
-	lone, pair := roster[0], roster[1:topology.CopiesPerRegion]
-	if r.Chance(0.6) {
-		returns = append(returns, r.Network.Sever([]*world.Machine{lone}, pair))
-		r.note("part %v from %v", lone, pair)
-		r.Sleep(spread(r.Random, time.Millisecond, 80*time.Millisecond))
-	}
-	if r.Chance(0.4) {
-		side := slices.Clone(pair)
-		if r.Chance(0.3) {
-			side = append(side, pick(r.Random, slices.DeleteFunc(r.in(region), func(m *world.Machine) bool { return slices.Contains(roster, m) })...))
-		}
-		r.note("cut off %v", side)
-		return lone, append(returns, r.Network.Separate(side, r.except(side)))
-	}
-	returns = append(returns, r.takeAway(pair[0]))
-	if r.Chance(0.5) {
-		r.Sleep(spread(r.Random, time.Millisecond, time.Second))
-	}
-	return lone, append(returns, r.takeAway(pair[1]))
-}
-
 func (r *run) bringBackInTurn(returns []func()) {
 	for _, bringBack := range returns {
 		r.Sleep(r.faultLength())

@@ -72,9 +72,6 @@ func stageAlone(t *testing.T, seeds uint64, adjust func(*Shape), script func(sce
 			// Many scripts part one shard from the rest by way of its leader. LEADERS=shared plays them with one leader for
 			// all, which a few of them cannot bear. See journal/one-leader.md.
 			shape.SpreadLeaders = os.Getenv("LEADERS") != "shared"
-			// Many stop a shard by taking two of its machines, as a region of four still can. IN_SYNC=1 plays them with
-			// in-sync sets, and those then fail for want of a stopped shard. See journal/in-sync-sets.md.
-			shape.InSyncSets = os.Getenv("IN_SYNC") != ""
 			adjust(&shape)
 			if shape.Limits.ChunkBytes < node.DefaultLimits().ChunkBytes && !shape.Windows {
 				shape.Limits.WindowBytes = 0

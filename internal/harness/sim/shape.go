@@ -25,8 +25,8 @@ type Shape struct {
 	Version version.Number
 	// Each node draws its number of lanes from these at every start.
 	LeastLanes, MostLanes int
-	// SpreadLeaders and InSyncSets override those of Limits, which scripts often replace as a whole.
-	SpreadLeaders, InSyncSets bool
+	// SpreadLeaders overrides that of Limits, which scripts often replace as a whole.
+	SpreadLeaders bool
 	// Windows keeps them in a script with small pages. Others shrink those so that a copy takes many round trips.
 	Windows bool
 	// LocalDisks is as in world.Config.
@@ -90,10 +90,6 @@ func drawShape(random *rand.Rand, options Options) Shape {
 		if s.FaultTime%3 == 0 { // a third of the seeds, chosen with no further draw
 			s.Version = version.Oldest
 		}
-	}
-	s.InSyncSets = s.Limits.InSyncSets || options.InSyncSets
-	if options.InSyncSets {
-		s.NodesPerRegion, s.FaultTime = pick(random, 5, 5, 5, 6), s.FaultTime+3*time.Second
 	}
 	if options.NodesPerRegion > 0 {
 		s.NodesPerRegion = options.NodesPerRegion

@@ -167,8 +167,6 @@ type Group struct {
 	CheckingDisk bool `json:"checking_disk,omitempty"`
 	// Alone means that the member leads as the only voter, so that causal and eventual writes are refused until one of WaitingFor joins it.
 	Alone bool `json:"alone,omitempty"`
-	// InSync lists, on a regional leader, the machines that could each go on alone if the others died now.
-	InSync []string `json:"in_sync,omitempty"`
 	// Outsiders lists those in WaitingFor that do not hold the shard by this node's map. They may by a later history than that map's.
 	Outsiders []string `json:"outsiders,omitempty"`
 	// Removed lists those of the Outsiders, or of Unrelated, that the map has removed.

@@ -287,7 +287,6 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	fitting := h.measureDisk().mostBacklogBytes(shardsPerNode(cluster.Map, h.self), limits.BacklogBytes)
 	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, fitting)
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
-	limits.InSyncSets = inSyncSets()
 	storedBytes := h.sizeRepairs(&limits)
 	setMemoryPolicy()
 	ensureThreads(len(h.lanes))

@@ -24,15 +24,9 @@ const (
 	LanesVariable = "TIDEMARK_LANES"
 	// CoresVariable names the one by which a local cluster gives each node its share of the machine.
 	CoresVariable = "TIDEMARK_CORES"
-	// InSyncSetsVariable names the one that turns node.Limits.InSyncSets on if it is 1.
-	InSyncSetsVariable = "TIDEMARK_IN_SYNC_SETS"
 	// coresPerLane leaves the rest for clients' connections, checkpoints, compactions and the kernel.
 	coresPerLane = 2
 )
-
-// inSyncSets is the switch for node.Limits.InSyncSets, whose comment says what it gains, why it is off and when to turn it on.
-// See journal/in-sync-sets.md.
-func inSyncSets() bool { return os.Getenv(InSyncSetsVariable) == "1" }
 
 // lane runs one of the core's lanes, with a loop of its own.
 type lane struct {

@@ -57,17 +57,13 @@ func (p Poll) goAlone(present []*Member) (decision Decision, possible bool) {
 	}
 	for _, m := range present {
 		// The others could not go on without it afterwards, so one that is out of room does not try.
-		if m.Hung || m.Full || !p.mayGoAlone(m) {
-			continue
-		}
-		inEveryQuorum := p.inEveryQuorum(m, present)
-		if !inEveryQuorum && !m.InSync {
+		if m.Hung || m.Full || !p.mayGoAlone(m) || !p.inEveryQuorum(m, present) {
 			continue
 		}
 		others := p.those(func(other *Member) bool { return other.Machine != m.Machine })
 		return Decision{
 			Action: Recover, Proposer: m.Machine, Participants: []*Member{m}, Absent: machinesOf(others),
-			Alone: true, InSync: !inEveryQuorum, Unclean: true, Register: p.Register,
+			Alone: true, Unclean: true, Register: p.Register,
 		}, true
 	}
 	return Decision{}, false
@@ -97,8 +93,8 @@ func (p Poll) possibleLoneVoters(participants []*Member) (machines []topology.No
 		return nil
 	}
 	latest := best(sound)
-	for _, id := range p.Excusals.Unexcused(latest.History.InSync) {
-		if !includes(sound, MachineOf(id)) && !p.allExcused {
+	for _, id := range latest.History.InSync.Members {
+		if !includes(sound, MachineOf(id)) {
 			machines = append(machines, MachineOf(id))
 		}
 	}

@@ -26,8 +26,6 @@ type Member struct {
 	DiskGivenUp bool
 	// Forgotten means that the strong log has given up its copy, and so may have lost an unclean recovery of its from the register.
 	Forgotten bool
-	// InSync means that it has stayed up in its log's in-sync set, and knows of no excusal. Only the member that decides can say so.
-	InSync bool
 	// overruled means that it calls its disk proven or unproven, and is Behind only by what the others say.
 	// That leaves out one whose name has voted on another machine, since that machine's disk is then a lost one.
 	overruled bool
@@ -53,12 +51,8 @@ type Poll struct {
 	RegisterClosed bool
 	// KnownFounded means that a machine outside the roster has said that the log has had a leader.
 	KnownFounded bool
-	// Excusals are those that the member which decides has heard of.
-	Excusals Excusals
 	// allTold supposes that every machine which answers has been told of every strike.
 	allTold bool
-	// allExcused supposes that an arbiter has excused every member of the in-sync set, as one does whose disk is trusted.
-	allExcused bool
 }
 
 // anchored reports whether the group cannot have moved on without these members, if they are in every quorum.
@@ -115,9 +109,8 @@ type Decision struct {
 	// Kept, unless it is empty, is a configuration with a vacant slot, whose machines must stay the voters.
 	Kept Voters
 	// Alone means that the proposer becomes the only voter.
-	// InSync means that it may only because of an in-sync set, whose arbiters must first grant that.
-	Alone, InSync bool
-	Doubt         Doubt
+	Alone bool
+	Doubt Doubt
 	// Unclean means that the recovery is unclean. It must then be entered in the register, which must still be Register.
 	Unclean  bool
 	Register Register
@@ -130,7 +123,6 @@ func Explain(poll Poll) Decision {
 	decision := Decide(poll)
 	if decision.Action == AwaitMachines || decision.Action == AwaitRegions {
 		trusting := poll.with(func(m *Member) { m.Trusted = m.Present && m.Disk != Behind })
-		trusting.allExcused = true
 		striking := poll.withoutOutdatedStrikes().with(func(m *Member) { m.Struck = !m.Present })
 		striking.allTold = true
 		// While some disk is known to have gone back, a word for all of them would be false.

@@ -36,14 +36,13 @@
 //     So the members first look for signs of that, in the other regions and in the other logs on their disks (see check.go).
 //  4. No other rule holds, and a proven member is in every quorum: it is the only voter, or is beside a vacant slot that is marked
 //     to allow this. It becomes the lone voter. Its log takes no client's write that would have to be on two disks.
-//     So may a member of an in-sync set whose arbiters have granted that, since nobody has applied an entry that it lacks.
 //
 // A disk is sound if it is proven, or if an operator has trusted it. A lone voter is a quorum that rule 1 does not count
 // on, and may have committed entries that nobody else has. So:
 //
 //   - A copy of its log proves nothing, and no operator's word makes up for having missed the recovery that made it.
 //   - While the best sound log has the mark of rule 4, and one of its two voters is not sound, any recovery is unclean.
-//   - The same holds while that log has an in-sync set with a member that is neither sound nor excused.
+//   - The same holds while that log has an earlier release's in-sync set, with a member that is not sound.
 //   - A strong log that has given up a silent machine's copy may have lost the record of that machine's going alone.
 //     The machine is then taken to have gone alone, if it could have.
 //

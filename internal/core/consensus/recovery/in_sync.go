@@ -1,21 +1,18 @@
 package recovery
 
 import (
-	"slices"
-
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// InSync is a regional log's in-sync set, from version.Fifth on. No machine applies an entry after Since until each of the
-// Members has it in memory or has been excused. So one that has stayed up, and has not been excused, may go on alone by rule 4.
-// It is a value, as a History is.
+// InSync is a regional log's in-sync set, which only the release of version.Fifth makes. Under that release, any of the Members
+// may go on alone as by rule 4. It is a value, as a History is.
 type InSync struct {
 	// Since is the entry that began the set, and names it. Later entries may leave members out.
 	Since   raftlog.Point
 	Members []uint64
-	// Arbiters decide between excusing a member, which any one of them may do, and letting it go on alone, which takes all.
+	// Arbiters are kept only to be written again.
 	Arbiters []Arbiter
 }
 
@@ -23,22 +20,6 @@ type InSync struct {
 type Arbiter struct {
 	Machine topology.NodeID
 	Boot    uint64
-}
-
-// Excusals lists members of one in-sync set that can never go on alone by it.
-type Excusals struct {
-	Since   raftlog.Point
-	Members []uint64
-}
-
-// Covers reports whether a member of a set is among them.
-func (e Excusals) Covers(set InSync, member uint64) bool {
-	return e.Since == set.Since && slices.Contains(e.Members, member)
-}
-
-// Unexcused returns the members of a set that are not.
-func (e Excusals) Unexcused(set InSync) []uint64 {
-	return slices.DeleteFunc(slices.Clone(set.Members), func(member uint64) bool { return e.Covers(set, member) })
 }
 
 // inSyncFollows opens a History that has a set, as hostsFollow does one that names hosts.

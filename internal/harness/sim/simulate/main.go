@@ -47,9 +47,6 @@ var (
 	// --large-repairs reaches turns and archives in most seeds, which others do only by luck. It is off so that most seeds have
 	// small shards. Turn it on after a change to snapshots or rejoining. See journal/large-repairs.md.
 	largeRepairs = flag.Bool("large-repairs", false, "make small shards count as large, so that snapshots take turns and logs are archived")
-	// --in-sync-sets tries node.Limits.InSyncSets, and is off for as long as that is. Turn it on after a change to
-	// commits, reads or recovery. See journal/in-sync-sets.md.
-	inSyncSets = flag.Bool("in-sync-sets", false, "keep in-sync sets in regions of five or six, and often take two of a shard's machines at once")
 	// --lasting checks availability too, which faults that pass cannot; how much more that finds was not measured. It is
 	// off because such a run takes longer. Turn it on after a change to elections, recovery or timeouts. See
 	// journal/liveness.md.
@@ -80,7 +77,6 @@ func simulate() (passed bool) {
 	options.Spans = *spans
 	options.Bank = *bank
 	options.LargeRepairs = *largeRepairs
-	options.InSyncSets = *inSyncSets
 	options.Lanes = *lanes
 	if *lasting && *moves {
 		log.Fatal("--lasting makes moves of its own, and could not judge others; leave out --moves")
