@@ -69,12 +69,13 @@ def crash_after(moments):
     return crashed
 
 
-def remove_meanwhile(number):
-    """A removal that does not see the order leave the cart must not leave the subtraction behind."""
+def remove_meanwhile(number, region):
+    """A removal that does not see the order leave the cart must leave neither the subtraction nor the rest behind."""
     user, session = f"bob{number}", us.session()
     session.strong.set("stock:{acme}:jug", "9")
     session.causal.hincrby("cart:" + user, "jug", 3)
-    tab = us.session(session.token)
+    tab = region.session(session.token)
+    tab.causal.hgetall("cart:" + user)
 
     class Racing:
         strong = property(lambda self: self)
@@ -89,8 +90,10 @@ def remove_meanwhile(number):
     session.strong.hset("order:{acme}:" + user, {"details": details})
     recipe["finish"](Racing(), user)
     removal.join()
-    cart = us.session(session.token, tab.token).causal.hgetall("cart:" + user)
-    assert cart in ({}, {"jug": "2"}), (number, cart)
+    session = us.session(session.token, tab.token)
+    cart = recipe["read_cart"](session, user)
+    assert not cart, (number, cart)
+    assert session.causal.hincrby("cart:" + user, "jug", 1) == 1, number
 
 
 def buy_while_the_cart_is_stranded():
@@ -109,7 +112,7 @@ def buy_while_the_cart_is_stranded():
     assert not session.causal.hgetall("cart:eve")
 
 
-for number in range(10):
-    remove_meanwhile(number)
+for number in range(20):
+    remove_meanwhile(number, (us, eu)[number % 2])
 buy_while_the_cart_is_stranded()
 print(next(moments for moments in itertools.count() if not crash_after(moments)), "crashes")

@@ -27,7 +27,7 @@ func TestTheManualsCheckoutSurvivesACrashAtEachStepAndLateRepeats(t *testing.T) 
 		t.Fatal(err)
 	}
 	output := runBesideTheCheckout(t, program, firstModellingExample(t, "python"), nodes["us-1"], nodes["eu-1"], nodes["ap-1"])
-	if output != "8 crashes\n" {
+	if output != "10 crashes\n" {
 		t.Errorf("the program printed %q", output)
 	}
 }
