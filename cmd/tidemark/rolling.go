@@ -85,12 +85,12 @@ func restartByScript(script string, output io.Writer) restartFunc {
 		if err != nil {
 			return err
 		}
-		// A terminal sends Ctrl-C to the command too, which must not end between stopping a node and starting it.
 		shell := exec.CommandContext(ctx, "sh", "-c", "trap '' INT; "+script)
 		shell.Env = append(os.Environ(), "NODE="+member.Name, "HOST="+host)
 		shell.Stdout = output
 		shell.Stderr = output
-		if err := shell.Run(); err != nil {
+		// Ctrl-C must not end it between stopping a node and starting it.
+		if err := runAsJob(shell); err != nil {
 			return fmt.Errorf("the command failed: %w", errors.Join(err, ctx.Err()))
 		}
 		return nil

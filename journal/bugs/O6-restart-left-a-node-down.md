@@ -14,6 +14,7 @@ The command ignores Ctrl-C, and the tool stops once it has ended. `upgrade` alwa
 
 **Cost.** None in service. A check that is run by hand, or by a node of the previous release, tries only the hosts.
 
-**Still open.** A second independent test ran a command whose program handles Ctrl-C itself, and so does not go on ignoring it. The terminal signalled it, and the node stayed down.
-A process group of its own would keep the signal away. But the command could then not read the terminal, so `ssh` and `sudo` would hang at a prompt that works today.
-`TestCtrlCReachesNoProgramOfARestartCommand` is expected to fail.
+**Ignoring Ctrl-C was not enough.** A second independent test ran a command whose program handles that signal itself. The terminal signalled it, and the node stayed down.
+The command now has a process group of its own. The kernel stops such a group if `ssh` or `sudo` asks for a password, so the tool then lends it the terminal, with Ctrl-C turned off until the command ends.
+Turning it off once failed, since a prompt puts back the settings that it read before it was stopped. The tool now looks every 10 ms, and a Ctrl-C within that time of a prompt's start or end can still get through.
+A timeout now kills the whole group. `TestCtrlCReachesNoProgramOfARestartCommand` and `TestARestartCommandCanAskForAPassword` type at a pseudo-terminal.
