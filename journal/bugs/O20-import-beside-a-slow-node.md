@@ -1,11 +1,13 @@
-# O20: An import fails while one node of its region lags by 2 s (open)
+# O20: An import failed while one node of its region lagged by 2 s
 
 **Found by** an independent test of the import, on real processes.
 
-**How it shows.** With one node 2 s behind, an import of 200 keys carries none, and exits with 1 after a minute. Version 5's tool failed in three runs of five. A lag of 1.5 s only makes it slow.
+**How it showed.** With one node 2 s behind, an import of 200 keys carried none, and exited with 1 after a minute. Version 5's tool failed in three runs of five.
 
-**Cause,** from reading the code. Lookups go only to the node that the routes name. That node answers `NOQUORUM` at the default timeout, and no other holder is asked.
+**Cause.** Lookups went only to the node that the routes name. That node answered `NOQUORUM` at the default timeout, and no other was asked.
 
-**Why it is open.** The `FRESH` read could go to any node. But the reads after it are bare, so as to see all that the region has acknowledged, and they follow the routes. Both need a way to fail over, and no fix has been tried.
+**Fix.** Any node can serve a bare or `FRESH` read of any key. So after a refusal all lookups go to one other node for 30 s, and to the next if that refuses too. The routes have also come to leave out a slow machine, once it has been noticed.
 
-**Test.** `TestAnImportAsksAnotherHolderIfOneLags` shows it for the `FRESH` read, against scripted nodes.
+**Cost.** For those 30 s, one node takes all the lookups.
+
+**Test.** `TestAnImportAsksAnotherHolderIfOneLags`, against scripted nodes.

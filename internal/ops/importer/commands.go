@@ -89,7 +89,7 @@ func bytesOf(words []string) (size int) {
 	return size
 }
 
-// mostWords leaves room for the level, the token, and the options ONCE and TIMEOUT.
+// mostWords leaves room for the level, the token, and the options ONCE and TIMEOUT, which a node of version 5 counts.
 const mostWords = command.MaxWords - 6
 
 var errTooLarge = fmt.Errorf("it is too large: a key may hold %d MiB and %d elements",

@@ -32,6 +32,8 @@ type fetcher struct {
 	doubtsClock bool
 	// limits is nil for Tidemark.
 	limits limits
+	// standIn is nil for Redis.
+	standIn *standIn
 }
 
 // fetched is what a server has of a key. It has no type if the key is missing.

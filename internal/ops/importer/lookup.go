@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,14 +77,15 @@ func (t *Target) catchUp(ctx context.Context, keys []string) error {
 	return t.reads.send(ctx, commands...)
 }
 
-// withEachNode asks all the nodes that lead some of the keys at once.
+// withEachNode asks all the nodes that lead some of the keys at once, or else their stand-in.
 func (t *Target) withEachNode(ctx context.Context, keys []string, ask func(node *redis.Client, own []any) error) error {
-	byNode := map[*redis.Client][]any{}
+	byNode, via := map[*redis.Client][]any{}, t.reads.standIn.current()
 	for _, key := range keys {
 		node, err := t.nodes.MasterForKey(ctx, key)
 		if err != nil {
 			return err
 		}
+		node = cmp.Or(via, node)
 		byNode[node] = append(byNode[node], key)
 	}
 	var asking errgroup.Group

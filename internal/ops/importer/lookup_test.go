@@ -10,7 +10,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/resp"
 )
 
@@ -36,7 +35,6 @@ func dialBesideALaggard(_ context.Context, _, address string) (net.Conn, error) 
 }
 
 func TestAnImportAsksAnotherHolderIfOneLags(t *testing.T) {
-	known.Bug(t, "O20", "NOQUORUM this node lags")
 	synctest.Test(t, func(t *testing.T) {
 		nodes := redis.NewClusterClient(&redis.ClusterOptions{
 			Dialer: dialBesideALaggard, DisableIdentity: true, Protocol: 2,
@@ -46,7 +44,7 @@ func TestAnImportAsksAnotherHolderIfOneLags(t *testing.T) {
 		})
 		defer time.Sleep(time.Hour) // for the library's own goroutines to end
 		defer nodes.Close()
-		target := Target{began: time.Now(), nodes: nodes, reads: fetcher{server: nodes}}
+		target := Target{began: time.Now(), nodes: nodes, reads: fetcher{server: nodes, standIn: &standIn{nodes: nodes}}}
 		if err := target.catchUp(t.Context(), []string{"key"}); err != nil {
 			t.Error(err)
 		}

@@ -17,7 +17,11 @@ func (f *fetcher) send(ctx context.Context, commands ...redis.Cmder) error {
 		hangUps := 0
 		err := persist(ctx, func() (bool, error) {
 			most = min(most, len(commands))
-			err := f.sendOnce(ctx, commands[:most])
+			via := f.standIn.current()
+			err := f.sendOnce(ctx, via, commands[:most])
+			if worthRepeating(err) {
+				f.standIn.replace(ctx, via)
+			}
 			if err == nil || f.limits == nil {
 				return worthRepeating(err), err
 			}
@@ -41,8 +45,11 @@ func (f *fetcher) send(ctx context.Context, commands ...redis.Cmder) error {
 	return nil
 }
 
-func (f *fetcher) sendOnce(ctx context.Context, commands []redis.Cmder) error {
+func (f *fetcher) sendOnce(ctx context.Context, via *redis.Client, commands []redis.Cmder) error {
 	pipeline := f.server.Pipeline()
+	if via != nil {
+		pipeline = via.Pipeline()
+	}
 	for _, each := range commands {
 		each.SetErr(nil)
 		_ = pipeline.Process(ctx, each) // it only queues

@@ -75,7 +75,7 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 		began:    time.Now(),
 		writes:   writes,
 		sending:  semaphore.NewWeighted(sendingBytes),
-		reads:    fetcher{server: nodes},
+		reads:    fetcher{server: nodes, standIn: &standIn{nodes: nodes}},
 		nodes:    nodes,
 		lookups:  semaphore.NewWeighted(mostLookups),
 		reserved: reservations{locations: map[int]status.Location{}, keys: map[int]map[string]bool{}},
