@@ -19,14 +19,16 @@ func tooLate(deadline time.Time) bool {
 	return time.Since(deadline) > lateLimit || time.Since(deadline.Round(0)) > lateLimit
 }
 
-// request is what a call sends, the same at every attempt but for its TIMEOUT.
+// request is what a call sends, the same at every attempt but for its TIMEOUT, and any tokens that a retry adds.
 type request struct {
 	level Level   // empty for a command that is about the cluster and not a key
 	among *routes // has the nodes to ask, for such a command
 	hurry hurry
 	token string
-	once  string // set on every write, and only on writes
-	fresh string // a read's bound in milliseconds, if it has one
+	past  *past    // the session's, which gave the token
+	sent  []string // the tokens that it had then
+	once  string   // set on every write, and only on writes
+	fresh string   // a read's bound in milliseconds, if it has one
 	// partial lets the node leave out what is stranded.
 	partial bool
 	words   []string

@@ -204,6 +204,9 @@ func (k *call) launch(target *node, now time.Time) time.Duration {
 		timeout = max(brief, patience, timeoutGrowth*now.Sub(k.began))
 	}
 	timeout = min(timeout, maxAttemptTimeout, k.deadline.Sub(now)-k.margin)
+	if len(k.tried) > 0 && k.past != nil {
+		k.token = k.past.forRetry(k.sent)
+	}
 	a := k.newAttempt()
 	*a = attempt{node: target, sent: now, timeout: timeout, paid: !k.free, deadline: k.deadline, done: k.done}
 	k.inFlight = append(k.inFlight, a)

@@ -19,7 +19,11 @@ it sets the cookie `overflow`, so that the next request fails once. An overflow 
 **The fix dropped a user's own write after a strike.** A test of the fix found it. A token's era is kept in the top byte of each time, and only some shards' tokens have one. The clients compared whole times,
 so any token with an era beat every token without. They now compare times without that byte, and also keep the token with the latest era, as a node's merge does.
 
-**What stays.** A node's merge keeps an earlier time if it names a write that was lost. A client cannot know that. So if it covers tokens from both sides of such a loss, the session goes on without the refusal. This is from reading the code.
+**It could drop the token of a lost write.** A node's merge keeps an earlier time if it names a write that was lost, and a client cannot know that. A session held tokens from both sides of a loss if one call was answered before it,
+and a concurrent one was retried until after it, with the tokens that it had begun with. A retry now also carries those that the session has been given since, so a node refuses it as it would any later call. The shared case `retry's tokens` shows that, with scripted nodes.
+
+**What stays,** from reading the code. The middleware still covers tokens from both sides if a region goes back to snapshots within one handler that gathers over eight from services, or within 30 s of five overlapping responses to one browser.
+So does a session if a single attempt outlasts the loss, at a node that does not hold the shard.
 
 **Tests.** The shared cases `burst`, `relayed` and `eras` in `test/clients`.
 

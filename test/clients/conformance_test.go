@@ -14,6 +14,7 @@ type cases map[string]func(*testing.T, *driver)
 var scriptedCases = cases{
 	"error's token":   takesTheTokenOfAnError,
 	"concurrent":      keepsTheTokensOfConcurrentCalls,
+	"retry's tokens":  retriesWithTheTokensOfConcurrentCalls,
 	"many tokens":     mergesManyTokensAndDropsNone,
 	"one id":          repeatsAWriteWithOneIDAndTheWholeToken,
 	"doubt":           letsNoRefusalLiftADoubt,

@@ -40,6 +40,33 @@ func keepsTheTokensOfConcurrentCalls(t *testing.T, d *driver) {
 	}
 }
 
+// The region may lose the write between two attempts of the read, and only a node can tell.
+func retriesWithTheTokensOfConcurrentCalls(t *testing.T, d *driver) {
+	const written = 4
+	var arrival sync.Once
+	reading, outage := make(chan struct{}), make(chan struct{})
+	r := startRegion(t, func(q request) string {
+		if q.words[0] == "SET" {
+			return succeedAdding(q, written)
+		}
+		arrival.Do(func() { close(reading) })
+		select {
+		case <-outage:
+			if bitsOf(q.token)&written != 0 {
+				return succeed(q)
+			}
+		default:
+		}
+		return noQuorum
+	})
+	s := r.connect(t, d).session("1")
+	read := together(1, func(int) { s.call(causal, "get", "key").is(`"causal"`) })
+	<-reading
+	s.call(causal, "set", "key", "value").is("null")
+	close(outage)
+	read.Wait()
+}
+
 func mergesManyTokensAndDropsNone(t *testing.T, d *driver) {
 	r := startRegion(t, succeed)
 	c := r.connect(t, d)

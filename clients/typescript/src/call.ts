@@ -189,6 +189,7 @@ export class Call {
     // In a cut, a token from the far side holds up its connection. So does an attempt that is not brief.
     const queue = ((flow.lane.index * 8 + flow.homes) * 3 + flow.size) * 2 + Number(timeoutMs > briefMs);
     const connection = blockMs > 0 ? node.takeSpare() : node.connection(queue, now - Math.min(patienceMs / 4, briefMs));
+    if (this.tried.length > 0 && request.tokenForRetry) request.token = request.tokenForRetry();
     const words = wordsToSend(request, timeoutMs, blockMs);
     const binary = request.binary ?? false;
     const attempt = { call: this, node, connection, words, binary, sent: now, timeoutMs, blockMs, paid: !this.free };

@@ -13,12 +13,13 @@ export function owned<Word extends Bytes | undefined>(word: Word): Word {
   return Buffer.isBuffer(word) ? (Buffer.from(word) as Word) : word;
 }
 
-/** What a call sends, the same at every attempt but for its TIMEOUT and BLOCK. */
+/** What a call sends, the same at every attempt but for its TIMEOUT and BLOCK, and any tokens that a retry adds. */
 export interface Request {
   words: Bytes[];
   /** Absent from a command that is about the cluster and not its data. */
   level?: Level;
   token?: string;
+  tokenForRetry?: () => string;
   /** Set on every write, and only on writes. */
   once?: string;
   freshMs?: number;

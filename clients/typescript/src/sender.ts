@@ -85,8 +85,10 @@ export class Sender {
       }
       if (sent.length > MAX_MERGED) sent = await this.condense(deadline);
       const token = joinTokens(sent);
-      const request = { words, level, token, once, freshMs, blockMs, shard, binary, deadline, choiceMs, signal };
-      const reply = asList(await region.execute(onLeftOut ? { ...request, partial: true } : request));
+      const request: Request = { words, level, token, once, freshMs, blockMs, shard, binary, deadline, choiceMs, signal };
+      request.tokenForRetry = () => past.forRetry(sent);
+      request.partial = onLeftOut !== undefined;
+      const reply = asList(await region.execute(request));
       received = asText(reply[1]).split(",");
       if (!past.tidier?.tooLateForCookies) return reply[0] ?? null;
     } catch (error) {

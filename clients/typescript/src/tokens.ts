@@ -135,6 +135,15 @@ export class Past {
   }
 
   /**
+   * Joins the tokens that a call began with to those that concurrent calls have got since. The region may have lost
+   * their writes meanwhile. A token from after that would cover theirs, so only a node may join the two.
+   */
+  forRetry(sent: readonly string[]): string {
+    const all = [...new Set(sent.concat(this.issued))];
+    return joinTokens(all.length <= MAX_MERGED ? all : sent);
+  }
+
+  /**
    * Swaps some tokens for those that a node gave for them. Any that came meanwhile stay, unless others cover them.
    * That takes no node, so it holds however a call ends.
    */

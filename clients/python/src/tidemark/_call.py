@@ -182,6 +182,8 @@ class Call:
         block = max(request.block - age, 0.001) if request.block else 0.0
         attempt = Attempt(node, now, timeout, block, not self._free)
         self._in_flight.append(attempt)
+        if self._tried and request.token_for_retry:
+            request.token = request.token_for_retry()
         self._tried.append(node)
         self._free = False
         # A call that is short of time hedges early, unless it has another choice to fall back on.

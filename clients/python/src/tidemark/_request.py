@@ -1,4 +1,5 @@
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -37,7 +38,7 @@ _REMOVALS = {b"DEL", b"UNLINK", b"HDEL", b"SREM", b"ZREM", b"ZREMRANGEBYSCORE", 
 
 @dataclass(slots=True)
 class Request:
-    """What a call sends, the same at every attempt but for its TIMEOUT and BLOCK."""
+    """What a call sends, the same at every attempt but for its TIMEOUT and BLOCK, and any tokens that a retry adds."""
 
     words: list[bytes]
     deadline: float  # by time.monotonic; the client's timeout applies too
@@ -50,6 +51,7 @@ class Request:
     choice_time: float | None = None  # on a ranked read with a later choice: the time that this one has in all
     partial: bool = False  # the node may leave out what is stranded
     among_seeds: bool = False
+    token_for_retry: Callable[[], str] | None = None
 
     def lane(self) -> Lane:
         if self.level == "strong":

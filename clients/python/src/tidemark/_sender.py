@@ -99,6 +99,7 @@ class Sender:
             token = ",".join(sent) or "-"
             request = Request(encoded, deadline, level, token, shard, once, fresh_ms, block, self.choice_time)
             request.partial = bool(self.left_out)
+            request.token_for_retry = lambda: self.past.for_retry(sent)
             reply, received = self.region.execute(request)
         except TidemarkError as error:
             if isinstance(error, BadTokenError):

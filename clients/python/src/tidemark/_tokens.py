@@ -145,6 +145,15 @@ class Past:
             self._issued = issued
             self._given = min(self._given, len(tokens))
 
+    def for_retry(self, sent: frozenset[str]) -> str:
+        """Joins the tokens that a call began with to those that concurrent calls have got since.
+
+        The region may have lost their writes meanwhile. A token from after that would cover theirs, so only a node may
+        join the two.
+        """
+        joined = sent | self.tokens_with_issued()[1]
+        return ",".join(joined if len(joined) <= MAX_MERGED else sent) or "-"
+
     def tokens_with_issued(self) -> tuple[frozenset[str], frozenset[str]]:
         """Gives both as they were at one moment."""
         with self._lock:
