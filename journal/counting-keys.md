@@ -23,8 +23,8 @@ memory and requests, which is how it prints a field that `INFO` lacks.
 So `MEMORY USAGE` now reads the key and gives the size of that. A command in the core could give the stored size without the read, but would need a new version.
 
 **What is left.** `--hotkeys` needs Redis's eviction counters, and `--rdb` its file format. Both stop with an error.
-`--cluster info` adds up every node's `DBSIZE`, as cluster libraries do, so its sum is too high. A node cannot tell those callers from `--bigkeys`, which needs
-a count of all that `SCAN` lists. `DBSIZE` therefore follows `SCAN`, and the manual says so.
+`--cluster info` adds up every node's `DBSIZE`, so its sum was too high. We thought that a node could not tell it from `--bigkeys`, which needs a count of all that `SCAN` lists. But it sends `DBSIZE` straight after `CLUSTER NODES`,
+and then gets the keys of the slots which that reply gave the node. Cluster libraries ask on other connections, so their sums are still too high.
 On a large store, `--stat` shows 0 keys until the node's first count has ended, since that is how it prints a missing line.
 
 ## A count in each table

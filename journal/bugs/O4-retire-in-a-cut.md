@@ -13,8 +13,11 @@ An eventual read goes on without a token whose key the node lacks, and hands it 
 A second independent test cut a region off with a firewall that rejects, which also refuses connections. So a refusal now counts only where most of the region answers
 (`TestARefusedConnectionShowsAStoppedNodeOnlyInARegionThatAnswers`). A region of one node is exempt, or that node could never count as stopped, as an older test showed.
 
+**`PARTIAL` goes on too,** while some region is silent. The node reads the token's times without checking them, acts on them as far as its region is known to have come, and hands the token back.
+A forger gains nothing, since any reader can get a token for that much. `TestAPartialCallGoesOnWithATokenWhoseKeyTheNodeLacks` shows it.
+
 **What is left.** One node behind such a firewall, or one that starts in a cut, signs with the old key until the heal.
-A node that lacks the new key still answers `BEHIND` to a causal request or a write, even with `PARTIAL`, since it cannot tell what the token names. It does so too for a read with several such tokens.
+A node that lacks the new key still answers `BEHIND` to a causal request or a write that has no `PARTIAL`. It does so too if a second token would have to be handed back, since a reply has room for one.
 
 **Tests.** `TestNoKeyIsRetiredWhileANodeMayStillSignWithIt` and `TestAnEventualReadHandsBackATokenWhoseKeyTheNodeLacks`.
 

@@ -29,6 +29,11 @@ Three runs of this code lost none of 2,508, and had 17 to 22 transactions refuse
 | Keep the word in a file | The node that takes over a route may never have been sent a watch |
 | Replicate each watch, and apply it to the same host's next transaction | It costs a write for each watch. Those that `UNWATCH` missed would abort other callers' transactions all the time |
 
+**A second opinion found a way to ask the client.** The argument above is about one node. But if a route has moved and no connection has broken, the watch is still there, on the client's connection to the node that stood in.
+`ASK` has ioredis send the transaction again on that very connection. So a node to which a route has just come answers the first step with `ASK`, and the stand-in answers nil if that connection watches one of the
+transaction's keys, and `EXECABORT` if it does not. A caller's usual loop then goes round again, where it used to throw. A client of one node sees only `EXECABORT`, with the `ASK` among its causes.
+Asking the other nodes who watches the key was rejected: they know only a host and a user, so another process's unwatched transaction would get the nil. The argument stands where the watch's connection has ended.
+
 **What stays.** Callers that share a client still end each other's watches, as they would with Redis. A node also misses a loss if the client hides its name, reconnects through a balancer to another node,
 takes over a minute to send its transaction, or sends it before this node has seen the connection end or the route change. It misses one after the whole cluster has restarted, too.
 

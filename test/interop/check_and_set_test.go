@@ -149,6 +149,7 @@ func TestIoredisLosesNoUpdateWhenItsNodeStopsOrReturns(t *testing.T) {
 			next.key, next.send = key, openSpender(t, next.library, seed, next.byRecipe)
 		}
 	}
+	var watchRemains bool
 	round := func(fault func(), spenders ...*spender) {
 		for _, s := range spenders {
 			strongly(t, rival, "SET "+s.key+" 100")
@@ -166,10 +167,15 @@ func TestIoredisLosesNoUpdateWhenItsNodeStopsOrReturns(t *testing.T) {
 			if s.byRecipe && !spent || !s.byRecipe && !refused {
 				t.Errorf("%s (by the recipe: %v) gave %s, and left %s", s.library, s.byRecipe, outcome, left)
 			}
+			if watchRemains && strings.HasPrefix(outcome, "(error)") {
+				t.Errorf("%s still had its watch at the node that stood in, but gave %s", s.library, outcome)
+			}
 		}
 	}
 	stop, start := func() { c.fault(t, "stop", "us-1") }, func() { c.fault(t, "start", "us-1"); c.awaitReady(t) }
 	round(stop, spenders[1], spenders[3])
+	watchRemains = true
 	round(start, spenders[1], spenders[3])
+	watchRemains = false
 	round(func() { stop(); start() }, spenders[0], spenders[2])
 }

@@ -61,3 +61,19 @@ func TestRedisCLIsModesGiveTrueFigures(t *testing.T) {
 		return false
 	})
 }
+
+func TestRedisCLICountsEachKeyOfAClusterOnce(t *testing.T) {
+	t.Parallel()
+	address := startCluster(t, dev.Options{NodesPerRegion: 3, RoundTrips: nearby}).addresses["us-1"]
+	send := plain(t, address)
+	for number := range 40 {
+		eventually(t, "a write", func() bool { return send(fmt.Sprintf("SET note:%d x", number)) == "OK" })
+	}
+	eventually(t, "--cluster info to count 40 keys", func() bool {
+		output, _ := exec.CommandContext(t.Context(), "redis-cli", "--cluster", "info", address).CombinedOutput()
+		return strings.Contains(string(output), "] 40 keys in 3 ")
+	})
+	send("CLUSTER NODES")
+	send("PING")
+	expect(t, send, "DBSIZE", "40")
+}

@@ -15,10 +15,10 @@ import (
 
 // Limits on what one request may carry.
 const (
-	MaxKeyBytes   = 1 << 10 // also the limit on a hash's field names, and on a set's members
+	MaxKeyBytes   = 1 << 10 // also the limit on the names of fields, and on a set's members
 	MaxValueBytes = 1 << 20
 	MaxOnceBytes  = 64
-	MaxWords      = 1 << 16 // with those of its level and options
+	MaxWords      = 1 << 16 // not counting its level, token and options
 	// MaxCommandBytes bounds a command's arguments taken together, and so the
 	// log entry that it becomes.
 	MaxCommandBytes = 4 << 20

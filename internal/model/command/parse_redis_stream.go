@@ -35,8 +35,14 @@ func parseRedisStreamAdd(c *Command, words [][]byte) *Error {
 		return errArity
 	}
 	c.Arguments = words[1:]
+	if c.takeFields(c.Arguments, 2) != nil {
+		return errEntryField
+	}
 	return nil
 }
+
+// errEntryField leaves the command whole, since a script's XADD had no such limit before version.Sixth.
+var errEntryField = Errorf(Invalid, "field name is too large: the limit is %d bytes", MaxKeyBytes)
 
 // trimOptions returns the words that XTRIM would take, if those of an XADD begin with them. There are at least three.
 func trimOptions(words [][]byte) [][]byte {

@@ -183,6 +183,10 @@ func (s *Step) ParseCall(words [][]byte, active version.Number) (Step, *Error) {
 		return Step{}, errArityInCall
 	}
 	called, err := ParseStep(words)
+	if err == errEntryField && active < version.Sixth {
+		whole, _ := Parse(words)
+		called, err = Step{Commands: []Command{whole}, Shape: whole.Shape}, nil
+	}
 	if err == ErrCrossSlot || err == errTooManyKeys {
 		return Step{}, errUndeclaredKey
 	}

@@ -49,6 +49,11 @@ type transactionSize struct{ commands, bytes, words, sourceBytes int }
 // Bytes returns about how much memory the steps take.
 func (t *Transaction) Bytes() int { return t.size.bytes }
 
+// Names reports whether a step names a key.
+func (t *Transaction) Names(key []byte) bool {
+	return slices.ContainsFunc(t.keys, func(named []byte) bool { return bytes.Equal(named, key) })
+}
+
 // Key returns the first that a step names, or nil.
 func (t *Transaction) Key() []byte {
 	if len(t.keys) == 0 {

@@ -2,6 +2,9 @@ package token
 
 import (
 	"bytes"
+	"encoding/base64"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 // SplitUnchecked takes, from tokens that are joined by commas, the one whose key this node has yet to get.
@@ -22,4 +25,10 @@ func (s *Signer) SplitUnchecked(text []byte) (rest, unchecked []byte) {
 		}
 	}
 	return rest, unchecked
+}
+
+// Claimed returns what a token that SplitUnchecked has taken says. Anyone could have written it.
+func Claimed(unchecked []byte) hlc.Vector {
+	raw, _ := base64.RawURLEncoding.AppendDecode(nil, unchecked)
+	return pastIn(raw).Vector
 }

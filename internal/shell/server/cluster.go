@@ -24,7 +24,9 @@ func (c *connection) cluster(arguments [][]byte) ([]byte, *command.Error) {
 	case subcommand == "SHARDS" && count == 1:
 		return c.clusterShards(s.routes()), nil
 	case subcommand == "NODES" && count == 1:
-		return resp.AppendBulk(nil, clusterNodes(s.routes(), s.config.Self)), nil
+		r := s.routes()
+		c.listing = listing{routes: &r, command: c.commands}
+		return resp.AppendBulk(nil, clusterNodes(r, s.config.Self)), nil
 	case subcommand == "INFO" && count == 1:
 		return resp.AppendBulk(nil, clusterInfo(s.routes(), s.config.Self)), nil
 	case subcommand == "KEYSLOT" && count == 2:

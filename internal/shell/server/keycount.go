@@ -7,6 +7,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/slot"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -28,6 +29,24 @@ var (
 	errStrongCount = command.Errorf(command.WrongLevel, "DBSIZE cannot be STRONG, since no level spans keys; send CONSISTENCY CAUSAL first")
 )
 
+// listing is a connection's latest CLUSTER NODES, and its place among the connection's commands.
+type listing struct {
+	routes  *routes
+	command uint64
+}
+
+// countedSlots returns whether DBSIZE counts the shard that has a slot. A tool that asks for the count straight after the list
+// of nodes, as redis-cli --cluster does, will add up all the nodes' answers. So it gets only what that list gave this node.
+func (c *connection) countedSlots() func(slot int) bool {
+	r := c.listing.routes
+	if r == nil || c.commands != c.listing.command+1 {
+		return everySlot
+	}
+	return func(number int) bool { return r.primary(r.layout.ShardOf(slot.Key(number))) == c.server.config.Self }
+}
+
+func everySlot(int) bool { return true }
+
 // dbsize counts anew, so that its answer includes the connection's own writes.
 func (c *connection) dbsize([][]byte) ([]byte, *command.Error) {
 	if refusal := c.refusals.admit(false); refusal != nil {
@@ -46,7 +65,8 @@ func (c *connection) dbsize([][]byte) ([]byte, *command.Error) {
 	began := time.Now()
 	// A client that has closed only its sending half looks the same as one that has gone, so either gets the usual time.
 	gone := func() bool { return c.pipeline.stoppedSending() && time.Since(began) > defaultTimeout }
-	keys, err := c.server.countKeys(command.Request{Level: c.bareLevel(), Past: session.past, User: c.user.Name(), CallerGone: gone})
+	asker := command.Request{Level: c.bareLevel(), Past: session.past, User: c.user.Name(), CallerGone: gone}
+	keys, err := c.server.countKeys(asker, c.countedSlots())
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +78,7 @@ func (c *connection) dbsize([][]byte) ([]byte, *command.Error) {
 }
 
 // countKeys goes through the region. Each step has the level, past, user and CallerGone of asker.
-func (s *Server) countKeys(asker command.Request) (int64, *command.Error) {
+func (s *Server) countKeys(asker command.Request, counted func(slot int) bool) (int64, *command.Error) {
 	var counter keyCounter
 	for cursor := "0"; ; {
 		step := asker
@@ -66,8 +86,10 @@ func (s *Server) countKeys(asker command.Request) (int64, *command.Error) {
 		if err != nil {
 			return 0, err
 		}
-		counter.keys += reply.Elements[1].Integer
-		counter.add(step.Cursor.Slot(), reply.Elements[1].Elements)
+		if counted(step.Cursor.Slot()) {
+			counter.keys += reply.Elements[1].Integer
+			counter.add(step.Cursor.Slot(), reply.Elements[1].Elements)
+		}
 		cursor = string(reply.Elements[0].Bytes)
 		if cursor == "0" {
 			return counter.keys, nil
@@ -163,7 +185,7 @@ func (s *Server) refreshKeyCount() {
 	s.running.Go(func() {
 		defer close(ended)
 		began := time.Now()
-		keys, failure := s.countKeys(command.Request{Level: command.Causal})
+		keys, failure := s.countKeys(command.Request{Level: command.Causal}, everySlot)
 		s.keyCount.conclude(began, keys, failure)
 	})
 	select {

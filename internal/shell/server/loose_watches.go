@@ -13,7 +13,8 @@ import (
 
 // ioredis does not tie a WATCH to its connection. It sends the transaction on whichever one is in use by then, and an
 // UNWATCH to any node. Such a transaction looks like one that never had a watch, so a node can only refuse those that
-// come after an event which loses watches. journal/bugs/U7-ioredis-lost-its-watch.md says what that cannot catch.
+// come after an event which loses watches, or send them to where their watch may be.
+// journal/bugs/U7-ioredis-lost-its-watch.md says what that cannot catch.
 
 const (
 	// suspectFor is how long after such an event each of ioredis's connections has a transaction refused.
@@ -24,6 +25,8 @@ const (
 	// The routes are looked at this often. A look that comes after longestLookGap means that other nodes may have given this one up.
 	lookEvery, longestLookGap = time.Second, 3 * time.Second
 )
+
+const ask command.Class = "ASK"
 
 var errWatchMayBeLost = command.Errorf(execAbort,
 	"Transaction discarded because a connection or route has just changed, and ioredis may have lost its WATCH. "+
@@ -43,6 +46,8 @@ type looseClient struct {
 	stoppedFor time.Time
 	// strayed is a key whose watch was dropped for the latest transaction.
 	strayed []byte
+	// sentHere means that another node has redirected its next transaction.
+	sentHere bool
 }
 
 // watchLosses has the times at which the events that lose watches end.
@@ -98,10 +103,45 @@ func (c *connection) beginLooseWatch(named [][]byte) {
 	}
 }
 
+// seekLooseWatch takes a transaction's first key. If the key's route has just come to this node, the watch may still be on
+// the client's connection to the node that stood in. ASK has a cluster client send the transaction there, on that very
+// connection, so that a caller who has watched gets the nil that it knows. Any other client sees EXEC abort.
+func (c *connection) seekLooseWatch(key []byte) *command.Error {
+	if c.loose == nil || c.loose.sentHere || len(c.transaction.watches) > 0 {
+		return nil
+	}
+	s := c.server
+	at, rerouted := s.lastWatchLoss(key)
+	if !rerouted || !c.loose.suspects(at) {
+		return nil
+	}
+	r := c.routesToTell()
+	others := slices.DeleteFunc(slices.Clone(r.serving), func(id topology.NodeID) bool { return id == s.config.Self })
+	if len(others) == 0 || r.primary(r.layout.ShardOf(key)) != s.config.Self {
+		return nil
+	}
+	c.loose.clearedAt, c.loose.stoppedFor = time.Now(), at
+	return s.routesTo(others).redirect(ask, key)
+}
+
+func (c *connection) asking([][]byte) ([]byte, *command.Error) {
+	if c.loose != nil {
+		c.loose.sentHere = true
+	}
+	return replyOK, nil
+}
+
+func (l *looseClient) suspects(loss time.Time) bool {
+	return loss.After(l.clearedAt) && time.Since(loss) < suspectFor
+}
+
 // vetLooseTransaction keeps a transaction from running if it may lack a watch that its client counts on.
 func (c *connection) vetLooseTransaction(queued *command.Transaction) *command.Error {
 	if c.loose == nil {
 		return nil
+	}
+	if c.loose.sentHere {
+		return stopRedirected(queued)
 	}
 	strayed, before := c.transaction.strayed, c.loose.strayed
 	c.loose.strayed = strayed
@@ -115,8 +155,8 @@ func (c *connection) vetLooseTransaction(queued *command.Transaction) *command.E
 	if key == nil {
 		return nil
 	}
-	at := c.server.lastWatchLoss(key)
-	suspect := at.After(c.loose.clearedAt) && time.Since(at) < suspectFor
+	at, _ := c.server.lastWatchLoss(key)
+	suspect := c.loose.suspects(at)
 	if len(queued.Watches) > 0 {
 		// An earlier WATCH of this transaction may have been lost. Its caller knows a nil, and will send them all again.
 		if suspect && !at.Equal(c.loose.stoppedFor) {
@@ -130,6 +170,18 @@ func (c *connection) vetLooseTransaction(queued *command.Transaction) *command.E
 	return nil
 }
 
+// stopRedirected never lets the transaction run, since the client may have had further watches elsewhere. It answers nil only
+// if one of the transaction's keys is watched. Another watch may have been left behind, by a caller that has no part in this.
+func stopRedirected(queued *command.Transaction) *command.Error {
+	for index, w := range queued.Watches {
+		if queued.Names(w.Key) {
+			queued.Watches[index].State = nil
+			return nil
+		}
+	}
+	return errWatchMayBeLost
+}
+
 // noteAbandonedWatch is called as a connection ends.
 func (c *connection) noteAbandonedWatch() {
 	if c.loose == nil || c.quitting || len(c.transaction.watches) == 0 {
@@ -141,11 +193,12 @@ func (c *connection) noteAbandonedWatch() {
 	losses.closedAt[int(slot.Of(c.transaction.watches[0].key))] = time.Now()
 }
 
-// lastWatchLoss returns the end of the latest event that may have lost a watch for a transaction on a key. It may wait for the core.
-func (s *Server) lastWatchLoss(key []byte) (at time.Time) {
+// lastWatchLoss returns the end of the latest event that may have lost a watch for a transaction on a key, and whether
+// that changed the key's route. It may wait for the core.
+func (s *Server) lastWatchLoss(key []byte) (at time.Time, rerouted bool) {
 	lately, beforeStart := s.lookForWatchLosses()
 	if !lately {
-		return at
+		return at, false
 	}
 	if beforeStart {
 		at = s.servingSince.Add(routesSettle)
@@ -153,8 +206,11 @@ func (s *Server) lastWatchLoss(key []byte) (at time.Time) {
 	losses := &s.watchLosses
 	losses.mutex.Lock()
 	defer losses.mutex.Unlock()
-	events := []time.Time{at, losses.pausedAt, losses.movedAt[s.config.Map().ShardOf(key)], losses.closedAt[int(slot.Of(key))]}
-	return slices.MaxFunc(events, time.Time.Compare)
+	at = slices.MaxFunc([]time.Time{at, losses.pausedAt, losses.movedAt[s.config.Map().ShardOf(key)]}, time.Time.Compare)
+	if closedAt := losses.closedAt[int(slot.Of(key))]; closedAt.After(at) {
+		return closedAt, false
+	}
+	return at, true
 }
 
 // followWatchLosses notices the routes that change, even if they change back before any transaction comes.

@@ -141,3 +141,15 @@ func TestTheRoutesOfIoredisDoNotFollowLeaders(t *testing.T) {
 		t.Error("the routes of ioredis changed")
 	}
 }
+
+func TestATransactionThatWasSentToFindItsWatchNeverRuns(t *testing.T) {
+	h, _ := startShifting(t)
+	client := h.dialAsIoredis()
+	client.script("WATCH {t}n", "OK", "ASKING", "OK")
+	client.transact("{t}n", "[[{{t}n }]]")
+	client.script("WATCH {t}other", "OK", "ASKING", "OK")
+	client.transact("{t}n", mayBeLost)
+	client.script("ASKING", "OK")
+	client.transact("{t}n", mayBeLost)
+	client.transact("{t}n", ranUnwatched)
+}

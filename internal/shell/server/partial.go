@@ -26,7 +26,16 @@ const (
 )
 
 // partialTokens is a call's tokens: those that this region is known to have all of, which are never cut, and the rest.
-type partialTokens struct{ seenHere, rest token.Pile }
+type partialTokens struct {
+	seenHere, rest token.Pile
+	// claimed, unless zero, takes their place. It is what a token says whose key the outage has kept from this node.
+	claimed hlc.Vector
+}
+
+// inOutage reports whether some region is silent.
+func (s *Server) inOutage() bool {
+	return s.config.Reach().Obtainable != frontier.WholeReach.Obtainable
+}
 
 // sortTokens returns nil unless some of a call's tokens name missing writes.
 func (s *Server) sortTokens(c *call, tokens []byte) (*partialTokens, *command.Error) {
@@ -73,7 +82,8 @@ func (p *pipeline) startPartial(c *call) {
 	s.awaitReturn(c.partial, min(returnPatience, c.request.Timeout/2))
 	var shown hlc.Vector
 	var failure *command.Error
-	incomplete := c.partial.missing(s.config.Reach()) != hlc.Vector{}
+	unchecked := c.partial.claimed != hlc.Vector{}
+	incomplete := unchecked || c.partial.missing(s.config.Reach()) != hlc.Vector{}
 	if incomplete {
 		shown, failure = s.shownSince(c.readAt, deadline, p.input.Done())
 	}
@@ -95,12 +105,21 @@ func (p *pipeline) startPartial(c *call) {
 		return
 	}
 	c.request.Timeout = left
-	if incomplete {
+	if unchecked {
+		s.vouch(c, shown)
+	} else if incomplete {
 		s.cutDown(c, shown)
 	}
 	batch := c.appendTo(nil)
 	p.mutex.Unlock()
 	s.config.Backend.Serve(batch)
+}
+
+// vouch has a call act on as much of an unchecked token as the region is known to have. A forger gains nothing by that.
+func (s *Server) vouch(c *call, shown hlc.Vector) {
+	had := shown.Join(s.config.Reach().Frontier.Without(s.region()))
+	c.actOn(c.sent.Merge(command.Past{Vector: c.partial.claimed.Meet(had), Complete: 1 << s.region()}))
+	c.token = c.token[:0]
 }
 
 // cutDown leaves out of a call's past what is missing, and is beyond all that the region has shown.

@@ -113,7 +113,10 @@ func (s *Server) redirect(request *command.Request, elsewhere []topology.NodeID)
 	if request.Several {
 		key = request.Arguments[0]
 	}
-	r := s.routesTo(elsewhere)
+	return s.routesTo(elsewhere).redirect(command.Moved, key)
+}
+
+func (r routes) redirect(class command.Class, key []byte) *command.Error {
 	target := r.endpoint(r.primary(r.layout.ShardOf(key)))
-	return command.Errorf(command.Moved, "%d %s:%d", slot.Of(key), target.host, target.port)
+	return command.Errorf(class, "%d %s:%d", slot.Of(key), target.host, target.port)
 }

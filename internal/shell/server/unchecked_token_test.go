@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -38,10 +37,18 @@ func TestAnEventualReadHandsBackATokenWhoseKeyTheNodeLacks(t *testing.T) {
 }
 
 func TestAPartialCallGoesOnWithATokenWhoseKeyTheNodeLacks(t *testing.T) {
-	known.Bug(t, "O4", "does not yet have the key")
-	client := startOutage(t, true).dial()
-	client.send("CAUSAL " + tokenOfTheNextKey(t) + " TIMEOUT 30000 PARTIAL GET k")
-	if got := client.read(); !strings.HasPrefix(got, "[") {
-		t.Errorf("got %s", got)
+	newer := tokenOfTheNextKey(t)
+	o := startOutage(t, true)
+	client := o.dial()
+	for through, want := range map[hlc.Timestamp]string{5: "[5 ", 10: "[7 "} {
+		o.hear(through, true)
+		for _, words := range []string{"GET k", "SET k v"} {
+			client.send("CAUSAL " + newer + " TIMEOUT 30000 PARTIAL " + words)
+			if got := client.read(); !strings.HasPrefix(got, want) || !strings.HasSuffix(got, ","+newer+"]") {
+				t.Errorf("%s gave %s in a region that has come as far as %d", words, got, through)
+			}
+		}
 	}
+	o.hear(10, false)
+	client.script("CAUSAL "+newer+" PARTIAL GET k", "(error) BEHIND …") // with no outage, the key is on its way
 }
