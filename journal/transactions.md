@@ -128,3 +128,4 @@ One `HSET` in a hash of 6,000 fields took 45 ms alone, and 91 with a watch. With
 
 rate-limiter-flexible uses `MULTI` only for keys with no duration, and for `get`, `set` and `block`. It needs a script for the rest.
 Given node-redis it calls `exec(true)`, which sends a plain pipeline. On a causal login three regions then admitted 24 of a limit of 10.
+That pipeline is an `INCRBY` and a `PTTL`, which are also the bytes of a causal counter that must go on in a cut. No node can tell the two, so this is an [assumption](../docs/assumptions.md#a-limiter-asks-for-a-strong-count).

@@ -31,6 +31,10 @@ A cookie with a lasting id would also work, but could be used to track the user.
 **What stays.** Processes know nothing of each other, and the proxy refuses the request before any middleware can merge its cookies. Each process can leave four.
 So over about 110 overlapping responses can still lock a user out if about 28 or more processes answer them, if nearly all arrive in reverse, or if the browser had no token's cookie when it sent them all.
 
+**A second attempt found no end to that.** The test's 150 first visits share nothing, so each process must answer as it would a lone visitor, and set its token. Two of those cookies either have different names, and both stay, or the same, and the slower
+overwrites the other. So either the jar grows or a token is lost. Shorter cookies would fit nginx's 8 KiB only at 44 bytes, for the 180 that a browser keeps, and a token alone has 52. A short life beside one lasting cookie
+would end a lockout in a minute, but lose a token in any longer cut.
+
 **Tests.** The shared cases `cookies`, `overlaps`, `strangers` and `middleware` in `test/clients`.
 
 **Cost.** One more round trip within the region, for a request that makes concurrent calls or brings over eight cookies. Sessions outside the middleware pay nothing.

@@ -20,6 +20,8 @@ The package installs `identity.conf` only on a machine that has never been set u
 | Put the credential in the unit. | The package replaces the unit on every machine before any restart. A power cut would then bring all of them back as other computers. |
 | Have the data folder remember its earlier identity. | A machine whose disk is replaced would lose that, and count as moved. |
 
+**With no credential the refusal is right.** Such nodes see the same `/etc/machine-id`, and nothing else that outlasts a reboot and a new disk. To mix in a node's name would stop the refusal, but a node that moved to another of those computers would then pass for unmoved.
+
 **Tests.** `TestTheManifestTellsANodeItsShareAndItsComputer`, `TestTheUUIDMayComeFromSystemd` and `TestABareCarriageReturnEndsALine`. Neither Kubernetes nor systemd was run.
 
 **Cost.** A machine that was set up before keeps an identity without the UUID, until an operator adds the file.

@@ -513,13 +513,15 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [G2: A purge could wait for ever beside merges, and the scrub missed a deleted file](G2-purge-waited-and-scrub-missed.md)
 - [U7: ioredis committed a transaction without its `WATCH` (partly open)](U7-ioredis-lost-its-watch.md)
 - [U8: redis-py runs a check-and-set twice if its reply is lost (open)](U8-redis-py-ran-a-transaction-twice.md)
+- [U100: Two limits were not those of the manual](U100-limits-were-not-the-manuals.md)
+- [U101: rate-limiter-flexible admits too many through node-redis (a limit)](U101-limiter-with-a-causal-count.md)
 - [O3: `reload` confirmed files that had not arrived](O3-reload-confirmed-old-files.md)
 - [O4: A key was retired while a region still signed with it](O4-retire-in-a-cut.md)
 - [O5: An interrupted `remove` never removed the machine](O5-interrupted-remove.md)
 - [O6: `rolling-restart` could leave a node stopped](O6-restart-left-a-node-down.md)
 - [O7: The manifest and the unit misled a node about its computer](O7-deployment-files.md)
 - [O8: `erase` advised a `compare` that cannot work](O8-advice-on-damaged-folders.md)
-- [O20: An import fails while one node of its region lags by 2 s (open)](O20-import-beside-a-slow-node.md)
+- [O20: An import failed while one node of its region lagged by 2 s](O20-import-beside-a-slow-node.md)
 - [G3: `erase` missed a reply that a strong request had copied, and the draft of a `struck-N` folder](G3-erase-missed-copies.md)
 - [G4: A damaged state that was given up could take the rows of a broken-off download](G4-given-up-state-took-a-downloads-rows.md)
 - [S5: A round of erasure began again at each restart, and waited for replies that held no value](S5-erasure-began-again.md)
