@@ -70,7 +70,7 @@ region some time after `EXEC`. This is how many of ten were overwritten:
 | in `us` | 9 | 10 | 10 | 10 | 0 | 0 |
 | in `ap` | 8 | 10 | 10 | 10 | 10 | 0 |
 
-So what is left is the trip to the strong leader, one way. Three ways to close it were considered, and not built.
+So what is left is the trip to the strong leader, one way. Three ways to close it were considered. The second was [built later](bugs/N5-watch-overtaken.md), and the objection to it proved wrong.
 
 - **Hold back weaker writes to the key.** They would then wait for as long as a trip to another region, which is what they
   promise not to do, and a key that is always being watched would starve them. It also takes new state in the regional log.

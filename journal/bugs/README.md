@@ -171,7 +171,8 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [X10: Writes that a PERSIST had kept went at a later write](X10-returned-writes-went-again.md)
 - [X11: A strong field that races a removal can lose its TTL](X11-strong-field-that-raced-twice.md)
 - [X12: A purge took the TTL off a field, though that TTL was not lost](X12-purge-took-a-fields-ttl.md)
-- [N5: A watched transaction overwrites a weaker SET that overtook it](N5-watch-overtaken.md)
+- [N5: A watched transaction overwrote a weaker SET that overtook it](N5-watch-overtaken.md)
+- [X100: Increments that overflowed only together wrapped round](X100-count-wrapped-round.md)
 - [N7: Expired increments go on counting](N7-expired-increments-count.md)
 - [N8a: An addition to a restored key gives all of its parts the longest lifetime](N8a-restored-parts-join.md)
 - [X1: A restarted region expired keys that had been extended while it was down](X1-restarted-region-expired-keys.md)
@@ -531,7 +532,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [R21: A lost `SET` returns over a later `SET` and `DEL` (open)](R21-lost-set-returns-over-a-del.md)
 - [R100: `trust-disks` does not bring back writes after the clocks were off (open)](R100-word-brings-back-no-writes.md)
 - [R101: A restart forgot the clock that came with `trust-disks`](R101-word-was-not-saved.md)
-- [X20: In a cut, a follower of a refilled stream cannot get past its first entry (open)](X20-follower-behind-hidden-entries.md)
+- [X20: In a cut, a follower of a refilled stream could not get past its first entry](X20-follower-behind-hidden-entries.md)
 - [A210: A backlog of cold keys stalls the regions that were not cut off (open)](A210-cold-backlog-stalls-healthy-regions.md)
 - [A211: A leader on a slow link kept its leads, and stopped its region](A211-leader-on-a-thin-link.md)
 - [A210: A backlog of cold keys stalls the regions that were not cut off](A210-cold-backlog-stalls-healthy-regions.md)

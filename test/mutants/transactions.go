@@ -16,7 +16,7 @@ var transactionMutants = []mutant{
 	{"watch-history", "TestATransactionThatTheLogLostComesBackWholeAndOnce", "",
 		"core/agreed/watch.go", " || state.History != m.doubtedIn", ""},
 	{"watch-overdue", "TestAKeyThatExpiresWhileItIsWatchedHasChanged", "",
-		"core/agreed/transaction.go", "c, shown, m.clock)", "c, shown, 0)"},
+		"core/agreed/transaction.go", "c, shown, m.clock,", "c, shown, 0,"},
 	{"watch-late-offer", "TestAWatchNoticesAWriteWhileItsTransactionWaitsAtHome", "",
 		"core/replica/transaction.go", "c.Watching() && !bringsWrites", "false && !bringsWrites"},
 	{"watch-once", "TestARepeatGetsTheFirstResultWhateverItsWatch", "",

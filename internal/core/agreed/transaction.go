@@ -34,7 +34,7 @@ var (
 
 // Read answers a strong read, given the view with which its offer was made. Now is as in evaluate.ReadAt.
 func (m *Machine) Read(now hlc.Timestamp, c *command.Command, view RegionView) []byte {
-	shown := shownKeys{view.Shown, view.OthersShown}
+	shown := shownKeys{first: view.Shown, others: view.OthersShown}
 	read := func(record *table.Record, step *command.Command) []byte {
 		if step.Operation != command.GetWatch {
 			return m.readPlain(now, record, step)
@@ -51,7 +51,7 @@ func (m *Machine) Read(now hlc.Timestamp, c *command.Command, view RegionView) [
 	if refusal := evaluate.RefuseWatches(m.table.Record, c.Watches()); refusal != nil {
 		return refusal
 	}
-	if !m.unchanged(m.table.Record, c, shown, 0) {
+	if !m.unchanged(m.table.Record, c, shown, 0, map[string]summary{}) {
 		return replyAborted
 	}
 	m.table.BeginTally(&m.tally)
@@ -78,6 +78,8 @@ type transaction struct {
 	token   hlc.Vector
 	// end is later than all of its stamps.
 	end hlc.Timestamp
+	// backdated has the last stamp taken for each key whose writes are stamped as of the offer.
+	backdated map[string]hlc.Timestamp
 }
 
 // transact returns nil if the transaction has done nothing and must be sent again. The outcome then says why.
@@ -103,7 +105,8 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 			return refusal
 		}
 	}
-	if !m.unchanged(inHand.turnTo, c, shown, m.clock) {
+	watched := map[string]summary{}
+	if !m.unchanged(inHand.turnTo, c, shown, m.clock, watched) {
 		return replyAborted
 	}
 	if refusal := evaluate.RefuseSteps(inHand.turnTo, steps, m.version); refusal != nil {
@@ -118,6 +121,9 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 		}
 	}
 	if !timeless && !t.settleDeadlines(steps[0], heard) {
+		return nil
+	}
+	if m.outcome.Deferred = !t.backdate(c, steps, watched, shown.closed); m.outcome.Deferred {
 		return nil
 	}
 	journaled := m.journal.Last()
@@ -135,22 +141,15 @@ const stampsPerCommand = 8
 // span returns how many stamps the transaction may take. It waits for any deadline among them, so from version.Sixth
 // they are as few as can be: keys that expire in turn would otherwise leave it no gap to run in.
 func (t *transaction) span(c *command.Command, steps []command.Step) hlc.Timestamp {
-	commands := 0
-	for _, step := range steps {
-		commands += len(step.Commands)
-	}
 	if t.machine.version < version.Sixth {
+		commands := commandsIn(steps)
 		if c.HasScript() {
 			commands += command.MaxSteps
 		}
 		return hlc.Timestamp(stampsPerCommand * (len(t.keys) + commands))
 	}
-	// Once its key has been settled, a write takes one. Scripts share the limit on commands with the other steps.
-	if c.HasScript() && command.MayWrite(steps) {
-		commands = command.MaxSteps
-	}
 	const stampsPerMark = 1
-	stamps := stampsPerCommand + commands
+	stamps := stampsPerCommand + MostWrites(c, steps) // once its key has been settled, a write takes one
 	for _, key := range t.keys {
 		if record := t.inHand.turnTo(key); record.Leased() {
 			stamps += stampsPerMark
@@ -159,6 +158,21 @@ func (t *transaction) span(c *command.Command, steps []command.Step) hlc.Timesta
 		}
 	}
 	return hlc.Timestamp(stamps)
+}
+
+// MostWrites bounds the writes of a transaction's steps. Scripts share the limit on commands with the other steps.
+func MostWrites(c *command.Command, steps []command.Step) int {
+	if c.HasScript() && command.MayWrite(steps) {
+		return command.MaxSteps
+	}
+	return commandsIn(steps)
+}
+
+func commandsIn(steps []command.Step) (commands int) {
+	for _, step := range steps {
+		commands += len(step.Commands)
+	}
+	return commands
 }
 
 // refuseTie answers a transaction whose keys are too large to tie. If only their tombstones make them so, that passes by itself.
@@ -231,7 +245,7 @@ func (t *transaction) run(record *table.Record, c *command.Command) []byte {
 		m.outcome = Outcome{}
 		return replyStepWaited
 	}
-	reply := m.write(record, c, t.token)
+	reply := m.write(record, c, t.stamp(c), t.token)
 	m.tapChanges(record)
 	t.noteSize(c.Key, record)
 	return reply

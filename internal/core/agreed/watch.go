@@ -38,6 +38,8 @@ type RegionView struct {
 type shownKeys struct {
 	first  hlc.Vector
 	others map[string]hlc.Vector
+	// closed is as in Offer.
+	closed hlc.Timestamp
 }
 
 func (s shownKeys) of(key []byte) hlc.Vector {
@@ -56,16 +58,21 @@ func (m *Machine) watchState(record *table.Record, view RegionView) command.Watc
 		state.Written[region] = max(written[region], view.Settled)
 	}
 	state.Written[cell.Strong] = max(written[cell.Strong], m.clock)
+	if m.version >= version.Sixth { // a later write may be stamped below the clock (backdating.go)
+		state.Written[cell.Strong] = max(written[cell.Strong], m.floor)
+	}
 	return state
 }
 
+// summary is what summarize gives for a key.
+type summary struct {
+	content [16]byte
+	written cell.Latest
+}
+
 // unchanged reports whether a transaction's watches all hold. A deadline up to overdue has come, marked or not.
-func (m *Machine) unchanged(recordOf evaluate.Records, c *command.Command, shown shownKeys, overdue hlc.Timestamp) bool {
-	type summary struct {
-		content [16]byte
-		written cell.Latest
-	}
-	summaries := map[string]summary{} // since a request may watch one large key many times
+// It fills summaries, by key, since a request may watch one large key many times.
+func (m *Machine) unchanged(recordOf evaluate.Records, c *command.Command, shown shownKeys, overdue hlc.Timestamp, summaries map[string]summary) bool {
 	for _, watch := range c.Watches() {
 		state, valid := command.ParseWatchState(watch.State)
 		if !valid || state.History != m.doubtedIn {

@@ -145,7 +145,7 @@ func Follow(buffer []byte, record *table.Record, c *command.Command, history *Kn
 			givenThrough = stoppedAt
 		}
 	}
-	history.noteIn(&s.cursor, seen, givenThrough)
+	history.noteIn(&s.cursor, seen, givenThrough, record.From())
 	reply := resp.AppendBulk(resp.AppendArray(buffer, 2), s.cursor.AppendText(make([]byte, 0, 64), c.Key))
 	return appendEntries(reply, entries)
 }

@@ -3,6 +3,7 @@ package evaluate
 import (
 	"slices"
 
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -101,15 +102,18 @@ func (h *KnownStreams) lagsBehind(cursor *command.FollowCursor, seen hlc.Vector)
 }
 
 // noteIn records that a cursor which has been placed now rests on the writes in a vector too.
-// It has been given every entry that the copy has up to a position.
-func (h *KnownStreams) noteIn(cursor *command.FollowCursor, seen hlc.Vector, givenThrough uint64) {
+// It has been given every entry that the copy has up to a position. From is as in alignSkipped.
+func (h *KnownStreams) noteIn(cursor *command.FollowCursor, seen hlc.Vector, givenThrough uint64, from *cell.Stamps) {
 	cursor.Strays = byte(h.Strays)
 	before := cursor.Reach
 	for region := range before {
 		cursor.RaiseReach(region, seen[region])
 	}
 	if !cursor.Fits() {
-		h.gather(cursor, givenThrough)
+		alignSkipped(cursor, from)
+	}
+	if !cursor.Fits() {
+		h.gather(cursor, givenThrough, from)
 		cursor.FitText()
 	}
 	for region, reach := range cursor.Reach {
@@ -123,7 +127,7 @@ func (h *KnownStreams) noteIn(cursor *command.FollowCursor, seen hlc.Vector, giv
 // gather raises a cursor's times towards each other, if its text can then hold them. None is raised beyond what the copy
 // shows of its stream, so no entry is passed, and only a recovery that loses part of a log can end an epoch short of it.
 // Rounding is worse, since it can take a reach into the future.
-func (h *KnownStreams) gather(cursor *command.FollowCursor, givenThrough uint64) {
+func (h *KnownStreams) gather(cursor *command.FollowCursor, givenThrough uint64, from *cell.Stamps) {
 	gathered, latest := *cursor, cursor.Reach.Latest()
 	for region, reach := range cursor.Reach {
 		if _, known := h.find(cursor, region); known && reach > 0 {
@@ -132,7 +136,7 @@ func (h *KnownStreams) gather(cursor *command.FollowCursor, givenThrough uint64)
 			gathered.RaiseReach(region, shown)
 		}
 	}
-	if gathered.Fits() {
+	if alignSkipped(&gathered, from); gathered.Fits() {
 		*cursor = gathered
 	}
 }

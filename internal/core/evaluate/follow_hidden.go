@@ -65,6 +65,20 @@ func (s *scan) noteSkipped(record *table.Record, stoppedAt uint64, history *Know
 	})
 }
 
+// alignSkipped raises each note to another of the cursor's times, which then takes almost no room in its text. From has the
+// stamp from which each origin's entries are shown. No note is raised that far, so it takes in no entry that has been given.
+func alignSkipped(cursor *command.FollowCursor, from *cell.Stamps) {
+	times := slices.Concat(cursor.Positions[:], cursor.Skipped[:])
+	for origin := range cursor.Skipped {
+		skipped, shown := &cursor.Skipped[origin], uint64(min(from[origin], hlc.Max))*table.Origins
+		for _, time := range times {
+			if *skipped != 0 && time < shown && time <= cursor.Positions[origin] {
+				*skipped = max(*skipped, time)
+			}
+		}
+	}
+}
+
 // hasHadSkipped reports whether this copy has had the entries that the cursor skipped. Seen is the key's vector.
 func (s *scan) hasHadSkipped(seen hlc.Vector, history *KnownStreams) bool {
 	return *s.trails != (table.Trails{}) && !history.Stale && !history.lagsBehind(&s.cursor, seen)

@@ -42,6 +42,7 @@ func expectCount(t *testing.T, want string, machines ...*Machine) {
 // The source has the first of two deletions. A count that went on from that one would meet the second in eu.
 func countAfterOutdatedCopy(t *testing.T, copiedIn version.Number) (witness, receiver *Machine) {
 	source, witness, receiver := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
+	receiver.UseVersion(copiedIn)
 	receiver.do(t, "INCR", "count")
 	receiver.do(t, "DEL", "count")
 	source.hear(receiver)
@@ -51,7 +52,6 @@ func countAfterOutdatedCopy(t *testing.T, copiedIn version.Number) (witness, rec
 	receiver.streams.queues[ap].Trim(receiver.clock) // so that it merges
 	receiver.data.collect(hlc.Max, receiver.clock, 0)
 
-	receiver.UseVersion(copiedIn)
 	receiver.copyFrom(t, source)
 	receiver.do(t, "INCR", "count")
 	receiver.UseVersion(version.Newest)

@@ -3,6 +3,7 @@ package regional
 import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -33,7 +34,7 @@ func (s *streams) closeOwn() { s.positions[s.region].Closed = s.clock }
 // Other regions rely on that when they reveal it.
 func (s *streams) author(keyPast hlc.Vector) cell.Author {
 	stamp := max(s.clock, keyPast.Latest(), s.written.Latest()) + 1
-	return cell.Author{Origin: cell.Origin(s.region), Stamp: stamp, Epoch: s.positions[s.region].Epoch}
+	return cell.Author{Origin: cell.Origin(s.region), Stamp: stamp, Epoch: s.positions[s.region].Epoch, Carries: *s.logVersion >= version.Sixth}
 }
 
 // appendOwn adds a local write to the region's stream, as revealed, and returns its vector.

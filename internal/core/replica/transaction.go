@@ -1,18 +1,20 @@
 package replica
 
 import (
-	"time"
-
 	"slices"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // A transaction takes the path of any strong request. Its watch notices only the weaker writes that its offer brings,
 // or that another's has brought. So the offer follows a confirmation, which gives it every write that the region had
-// acknowledged, and is then taken as late as can be. What is left is the trip to the strong leader.
+// acknowledged, and is then taken as late as can be. A write that overtakes it is stamped later (agreed/backdating.go).
 
 // needsConfirmation reports whether a call must include all that the region had acknowledged, whatever its token.
 func needsConfirmation(request *command.Request) bool {
@@ -27,6 +29,25 @@ func (r *Replica) holdsAtBarrier(c *Call) bool {
 	}
 	leader := r.strongLog.Leader()
 	return leader != topology.Nobody && r.Cluster.Nodes[leader].Region == r.region
+}
+
+// whenClosed runs next when the region's later writes are sure to be stamped above a watched transaction's (agreed/backdating.go).
+func (r *Replica) whenClosed(c *Call, next func()) {
+	if !c.Watching() || !c.Operation.Writes() || r.Peers.Version() < version.Sixth {
+		next()
+		return
+	}
+	past := max(c.Past.Vector.Latest(), r.regional.Visible().Latest(), r.agreed.Clock())
+	c.closed = max(r.Clock.Now(), past+1+hlc.Timestamp(agreed.MostWrites(&c.Command, c.Steps())))
+	r.Clock.Observe(c.closed)
+	r.enter(c, timeline.RegionalLog)
+	r.when(c, next, func() *command.Error {
+		if r.lease.Close(c.closed) >= c.closed {
+			return nil
+		}
+		r.cover()
+		return errNoRegionalQuorum
+	})
 }
 
 // outdated reports whether a watched transaction should take its offer again, since the region has changed the key

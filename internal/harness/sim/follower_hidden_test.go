@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 // The pauses put the cursor's times too far apart for its text.
 func TestAFollowerPagesThroughAStreamThatWasRefilledInACut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "X20", `gave "BEHIND", not "two"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		add := func(pause time.Duration, region hlc.Region, text string) {
 			s.Sleep(pause)

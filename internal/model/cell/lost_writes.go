@@ -64,7 +64,7 @@ func (t *Trail) Note(write LostWrite) {
 	if index, found := findTally(before.tallies, own); found {
 		previous = before.tallies[index].total
 	}
-	if own.kind == counting {
+	if own.kind.counts() {
 		t.repeatedCount += own.total.amount - previous.amount
 	} else {
 		t.repeatedScore += own.total.added().total.plus(previous.added().total.negated()).rounded()

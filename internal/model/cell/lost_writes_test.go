@@ -29,7 +29,7 @@ func TestARedoneCellReadsAsAMergeWould(t *testing.T) {
 		}
 		write := func(c Cell, from, epoch hlc.Timestamp) Cell {
 			for stamp := range hlc.Timestamp(random.IntN(4)) {
-				c = c.Merge(step(c, Author{Origin(random.IntN(2)), from + stamp, epoch}, random.IntN(5), 1+random.Int64N(8)))
+				c = c.Merge(step(c, Author{Origin(random.IntN(2)), from + stamp, epoch, false}, random.IntN(5), 1+random.Int64N(8)))
 			}
 			return c
 		}

@@ -26,6 +26,7 @@ const (
 	counting  tallyKind = iota // the total of some integers
 	assigning                  // the bits of the last score assigned
 	adding                     // the bits of the score that the last increment answered
+	carrying                   // as counting, in 128 bits, from version.Sixth on
 )
 
 // increments is what a sum of the kind adding has besides its amount. It is never changed.
@@ -70,7 +71,7 @@ func (t *tally) addedBytes() int {
 	return (2 + len(t.steps.list())) * (incrementsBytes + max(t.total.added().total.longBytes(), t.reset.added().total.longBytes()))
 }
 
-func (c Cell) scored() bool { return len(c.tallies) > 0 && c.tallies[0].kind != counting }
+func (c Cell) scored() bool { return len(c.tallies) > 0 && !c.tallies[0].kind.counts() }
 
 // Score returns the score of a sorted set's member, or zero if it is not live.
 func (c Cell) Score() float64 {
@@ -134,7 +135,7 @@ func (c Cell) AddScore(by Author, change float64) (written Cell, score float64) 
 	basis, _ := c.exactScore(change)
 	own := c.ownTally(by, adding)
 	total := own.total.added().total.plus(exact{short: change})
-	own.total = sum{by.Stamp, amountOf(score), &increments{total, basis}}
+	own.total = sum{stamp: by.Stamp, amount: amountOf(score), increments: &increments{total, basis}}
 	return Cell{tallies: []tally{own}}, score
 }
 
@@ -153,9 +154,9 @@ func decodeIncrements(r *wire.Reader) increments {
 	return increments{decodeExact(r), math.Float64frombits(r.Fixed())}
 }
 
-// decodeScored reads the rest of a tally that is not counting, and checks it.
+// decodeScored reads the rest of a tally of scores, and checks it.
 func (t *tally) decodeScored(r *wire.Reader) {
-	if t.kind > adding || math.IsNaN(t.total.score()) || math.IsNaN(t.reset.score()) {
+	if math.IsNaN(t.total.score()) || math.IsNaN(t.reset.score()) {
 		r.Fail()
 	}
 	if t.kind != adding {

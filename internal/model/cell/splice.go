@@ -61,12 +61,12 @@ func (s *Splice) findTotal(held, written *wire.Reader, tallies, heldBytes int) (
 	total, _ := written.Uint(), written.Uint()
 	s.With = s.With[:max(0, len(s.With)-written.Remaining())]
 	reset, _ := written.Uint(), written.Uint()
-	if tallyKind(origin>>kindShift) != counting || len(written.Blob()) > 0 {
+	if !tallyKind(origin>>kindShift).counts() || len(written.Blob()) > 0 {
 		return false
 	}
 	for ; tallies > 0 && held.More(); tallies-- {
 		heldBorn, heldOrigin := held.Fixed(), held.Byte()
-		if tallyKind(heldOrigin>>kindShift) != counting {
+		if !tallyKind(heldOrigin >> kindShift).counts() {
 			return false
 		}
 		if heldBorn != born || heldOrigin != origin {

@@ -1,0 +1,114 @@
+package cell
+
+import (
+	"bytes"
+	"math/big"
+	"math/bits"
+	"strconv"
+
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// Concurrent increments can each fit in 64 bits though their sum does not, and so can one origin's running total. So totals
+// are kept in 128 bits, and a reader gets the true sum. One that is out of range is then a string that no increment accepts.
+// The tallies from before version.Sixth have only 64 bits, and go on wrapping round together with the value.
+
+// wide is a signed integer of 128 bits.
+type wide struct{ high, low uint64 }
+
+func widen(number int64) wide { return wide{uint64(number >> 63), uint64(number)} }
+
+func (a wide) plus(b wide) wide {
+	low, carry := bits.Add64(a.low, b.low, 0)
+	return wide{a.high + b.high + carry, low}
+}
+
+func (a wide) minus(b wide) wide {
+	low, borrow := bits.Sub64(a.low, b.low, 0)
+	return wide{a.high - b.high - borrow, low}
+}
+
+// split returns the number as amount + carry × 2⁶⁴.
+func (a wide) split() (amount, carry int64) {
+	return int64(a.low), int64(a.high) - int64(a.low)>>63
+}
+
+func (a wide) text() []byte {
+	amount, carry := a.split()
+	if carry == 0 {
+		return strconv.AppendInt(nil, amount, 10)
+	}
+	number := big.NewInt(carry)
+	return number.Lsh(number, 64).Add(number, big.NewInt(amount)).Append(nil, 10)
+}
+
+func (s *sum) wide() wide { return wide{uint64(s.amount>>63 + s.carry), uint64(s.amount)} }
+
+// counts reports whether a tally's amounts are integers, and not scores.
+func (k tallyKind) counts() bool { return k == counting || k == carrying }
+
+// count reports false if the cell's value is not an integer.
+func (c *Cell) count() (total wide, ok bool) {
+	var base int64
+	if c.present {
+		if base, ok = parseCanonical(c.value); !ok {
+			return total, false
+		}
+	}
+	for index := range c.tallies {
+		if t := &c.tallies[index]; t.kind == carrying {
+			total = total.plus(t.total.wide()).minus(t.reset.wide())
+		} else {
+			base += t.total.amount - t.reset.amount
+		}
+	}
+	return total.plus(widen(base)), true
+}
+
+// Integer returns the cell as a count. A cell with no value counts as zero. Of one that is out of range it gives the low 64 bits, and false.
+func (c Cell) Integer() (count int64, ok bool) {
+	total, ok := c.count()
+	count, carry := total.split()
+	return count, ok && carry == 0
+}
+
+// parseCanonical accepts only the spelling that Redis does: no plus sign, no leading zero.
+func parseCanonical(text []byte) (int64, bool) {
+	var buffer [20]byte
+	if len(text) > len(buffer) {
+		return 0, false
+	}
+	number, err := strconv.ParseInt(string(text), 10, 64)
+	return number, err == nil && bytes.Equal(strconv.AppendInt(buffer[:0], number, 10), text)
+}
+
+// Add returns the write that adds change to the count. A set's member is a count of zero, which keeps its kind of tally in every version.
+func (c Cell) Add(by Author, change int64) Cell {
+	if !by.Carries || change == 0 {
+		own := c.ownTally(by, counting)
+		own.total = sum{stamp: by.Stamp, amount: own.total.amount + change}
+		return Cell{tallies: []tally{own}}
+	}
+	own := c.ownTally(by, carrying)
+	amount, carry := own.total.wide().plus(widen(change)).split()
+	own.total = sum{stamp: by.Stamp, amount: amount, carry: carry}
+	return Cell{tallies: []tally{own}}
+}
+
+// eachSum visits all of a tally's totals.
+func (t *tally) eachSum(visit func(*sum)) {
+	visit(&t.total)
+	visit(&t.reset)
+	for index := range t.steps.list() {
+		visit(&t.steps.sums[index])
+	}
+}
+
+func (t *tally) carries() (found bool) {
+	t.eachSum(func(s *sum) { found = found || s.carry != 0 })
+	return found
+}
+
+func (t *tally) encodeCarries(w *wire.Writer) { t.eachSum(func(s *sum) { w.Int(s.carry) }) }
+
+func (t *tally) decodeCarries(r *wire.Reader) { t.eachSum(func(s *sum) { s.carry = r.Int() }) }

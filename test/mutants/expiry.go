@@ -1,0 +1,17 @@
+package main
+
+func init() { mutants = append(mutants, expiryMutants...) }
+
+// These are about watches, counts and followers that meet concurrent writes.
+var expiryMutants = []mutant{
+	{"backdate", "TestAWatchedTransactionOverwritesNoWeakerSetThatOvertookIt", "",
+		"core/agreed/backdating.go", "if !isBackdated {", "if true || !isBackdated {"},
+	{"backdate-passed", "TestATransactionIsOfferedAgainIfItsKeyHasPassedItsStamps", "",
+		"core/agreed/backdating.go", "return passed <= before", "return true || passed <= before"},
+	{"backdate-watch", "TestAWatchNoticesABackdatedWriteThatWasRemoved", "",
+		"core/agreed/watch.go", "max(written[cell.Strong], m.floor)", "max(written[cell.Strong], m.clock)"},
+	{"count-carries", "TestACountIsTheTrueSumOfItsIncrements", "",
+		"model/cell/count.go", "!by.Carries || change == 0", "true"},
+	{"cursor-aligned", "TestAFollowerPagesThroughAStreamThatWasRefilledInACut", "",
+		"core/evaluate/follow_hidden.go", "*skipped != 0 && time < shown", "false && time < shown"},
+}
