@@ -26,6 +26,7 @@ Only the last was built. The others were reasoned about.
 - `table.Tally` counts where a record scans or looks up a row, so no command is exempt. It charges only rows that show, which do not depend on any cache.
 - Once a transaction has wasted about half a pass on a key's other rows, the table builds a survey of that key: B-trees of its shown and its hidden elements. Later scans use those. A survey changes no answer and no charge, so it needs no version.
 - A transaction of reads has no forecast. It stops when its count passes the limit, and is refused whole.
+- Nobody is charged for the stamps that expiry needs. A transaction [keeps those in order](bugs/S13-ttl-of-a-key-in-parts.md), after one pass.
 - A script is held to the count before each command.
 - Plain writes must be refused before the first, so they keep a forecast. The count stands behind it, and stops the steps at twice the limit.
 

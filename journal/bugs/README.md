@@ -483,7 +483,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [S10: `MSETNX` behind a script answered 1 and wrote nothing, or half](S10-half-of-a-step.md)
 - [S11: Deleted elements stopped a script half way](S11-stopped-by-tombstones.md)
 - [S12: Refilling an expired set stopped all nine nodes](S12-refill-of-an-expired-key.md)
-- [S13: `TTL` in a script stopped all nine nodes (a limit on such scripts is open)](S13-ttl-of-a-key-in-parts.md)
+- [S13: `TTL` in a script stopped all nine nodes](S13-ttl-of-a-key-in-parts.md)
 - [S14: A stream of very small fields held up its reader's node](S14-stream-of-small-fields.md)
 - [S15: A user with no rights could fill every disk](S15-no-rights-filled-disks.md)
 - [S16: `erase` left a value that a script had quoted in an error or a status](S16-erase-kept-a-scripts-error.md)

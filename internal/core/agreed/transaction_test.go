@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/version"
@@ -75,28 +74,49 @@ func TestTombstonesStopNoScriptThatHasBegun(t *testing.T) {
 
 func TestWorkThatDoesNotFitIsRefused(t *testing.T) {
 	l := newTimedLog(t)
-	l.part(keytype.Hash)
-	l.fill(keytype.Hash, "m", 10_000)
-	asks := slices.Repeat([]string{"TTL k"}, 100)
-	for _, words := range [][]string{atomicOf(asks), atomicOf(append([]string{"HSET k new 1"}, asks...)), scriptOf(asks)} {
+	l.fill(keytype.SortedSet, "m", 10_000)
+	asks := slices.Repeat([]string{"ZRANGE k 4999 4999"}, 100)
+	for _, words := range [][]string{atomicOf(asks), atomicOf(append([]string{"ZADD k 1 new"}, asks...)), scriptOf(asks)} {
 		l.tally.Passed = 0
 		if reply := l.send(words...); !strings.Contains(reply, "too much of its keys") || l.tally.Passed > 70<<20 {
 			t.Errorf("%.9s went through %d bytes, and gave %.100q", words[:3], l.tally.Passed, reply)
 		}
 	}
-	if written := l.say("HEXISTS k new"); written != ":0\r\n" {
+	if written := l.say("ZCARD k"); written != ":10000\r\n" {
 		t.Error("a transaction that was refused has written")
 	}
 }
 
 // Its user cannot tell that the key is in parts.
 func TestAScriptMayAskOftenForTheTTLOfAnyKey(t *testing.T) {
-	known.Bug(t, "S13", "the script was stopped")
+	for _, ask := range []string{"TTL k", "PTTL k", "EXPIRE k 1 GT", "EXPIRE k 1 NX"} {
+		l := newTimedLog(t)
+		l.part(keytype.Hash)
+		l.fill(keytype.Hash, "m", 10_000)
+		lines := slices.Repeat([]string{"HINCRBY k n 1", ask}, 100)
+		requests := [][]string{scriptOf(lines)}
+		if strings.Contains(ask, "TTL") { // a transaction that writes is judged by what an EXPIRE could do
+			requests = append(requests, atomicOf(lines), atomicOf(slices.Repeat([]string{ask}, 100)))
+		}
+		for _, words := range requests {
+			if reply := l.send(words...); strings.Contains(reply, "-ERR") {
+				t.Errorf("%s with %s was stopped with the count at %q", words[0], ask, l.say("HGET k n"))
+			}
+			if passes := l.tally.Passed / l.Record([]byte("k")).WorkToScan(); passes > 1 {
+				t.Errorf("%s with %s went through the key %d times", words[0], ask, passes)
+			}
+		}
+	}
+}
+
+// A command that removes an element can end a key's being in parts.
+func TestATTLInAScriptFollowsItsWrites(t *testing.T) {
 	l := newTimedLog(t)
 	l.part(keytype.Hash)
-	l.fill(keytype.Hash, "m", 10_000)
-	if reply := l.send(scriptOf(slices.Repeat([]string{"HINCRBY k n 1", "TTL k"}, 100))...); strings.Contains(reply, "-ERR") {
-		t.Errorf("the script was stopped with the count at %q", l.say("HGET k n"))
+	l.fill(keytype.Hash, "m", 10)
+	reply := l.send(scriptOf([]string{"TTL k", "HDEL k stray", "TTL k"})...)
+	if want := "*1\r\n*3\r\n:3600\r\n:1\r\n:7200\r\n"; reply != want {
+		t.Errorf("it gave %q, and not %q", reply, want)
 	}
 }
 

@@ -93,7 +93,7 @@ func visitingCost(record *table.Record, _ *command.Command, _ []byte) time.Durat
 
 // endsCost is that of finding when a key expires.
 func endsCost(record *table.Record, _ *command.Command) time.Duration {
-	if !inParts(record) {
+	if !inParts(record) || record.HasStamps() {
 		return 0
 	}
 	return ScanCost(record) + times(record.LiveElements(), datedElement)

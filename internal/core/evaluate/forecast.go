@@ -102,8 +102,6 @@ func shownPass(f *forecast, c *command.Command) (work int, passes bool) {
 	switch c.Operation {
 	case command.ScriptReads, command.ScriptWrites: // which are never run
 		return 0, false
-	case command.TimeToLive:
-		return whole, inParts(f.record)
 	case command.SortedPop, command.RangeByRank, command.RangeByScore:
 		const mostMemberWork = 2*elementWork + command.MaxKeyBytes
 		return min(whole, mostWalked(c)*mostMemberWork), true

@@ -58,14 +58,17 @@ func CostOnKey(record *table.Record, key []byte, steps []command.Step, watching 
 		cost = ScanCost(record)
 	}
 	cost += times(min(forecastOf(new(table.Record), key, steps, shownPass).work, mostTransactionWork), readByte) // on what they themselves write
+	dated := false // only the first TTL can go through the key
 	for c := range commandsOn(key, steps) {
 		if cost > mostPriced {
 			break
 		}
-		if c.Operation.Writes() {
+		switch {
+		case c.Operation.Writes():
 			cost += WriteCost(c) - MergeCost(0, c.Size()) + HeldCost(record, c)
-		} else {
+		case c.Operation != command.TimeToLive || !dated:
 			cost += ReadCost(record, c)
+			dated = dated || c.Operation == command.TimeToLive
 		}
 	}
 	return cost

@@ -23,6 +23,8 @@ type Tally struct {
 	// These do the same for the score rows that have been removed, which no scan visits.
 	removedScores map[string]int
 	scores        map[string]*roster
+	// Nor is anybody charged for the stamps that expiry needs.
+	stamps map[string]*stampIndex
 }
 
 // BeginTally has the table count in a tally, from zero, until EndTally.
