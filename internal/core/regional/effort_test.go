@@ -34,7 +34,7 @@ func (m *Machine) saveNow() []byte {
 }
 
 // restarted returns another machine in the same state, with nothing cached. Only one of the two may save again.
-func (m *Machine) restarted(t *testing.T) *Machine {
+func (m *Machine) restarted(t testing.TB) *Machine {
 	other := New(m.region, table.NewCache(16<<20, table.Secrets{}, nil), time.Minute)
 	if err := other.Restore(m.data.space, m.saveNow()); err != nil {
 		t.Fatal(err)
@@ -43,7 +43,7 @@ func (m *Machine) restarted(t *testing.T) *Machine {
 }
 
 // each gives every one of some keys a command, in an entry of its own.
-func (m *Machine) each(t *testing.T, keys int, words func(key string) []string) {
+func (m *Machine) each(t testing.TB, keys int, words func(key string) []string) {
 	for key := range keys {
 		m.beginEntry()
 		m.do(t, words(fmt.Sprint(key))...)
