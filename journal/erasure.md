@@ -35,5 +35,5 @@ The stores then implement `purge.Store`. Nodes need no coordinator, and the oper
 
 **Cost.** A round comes about every 15 hours. On a store of 2.7 GB with 24 sublevels it wrote 5.3 GB. At 1.5 TB, writing the store once would be 28 MB/s on average, by arithmetic.
 
-**What is left.** Pebble has no call that starts a new manifest, and the old one names the first and last row of each old table. The
+**What is left.** Pebble has no call that starts a new manifest, and the old one names the first and last row of each old table. [A purge now fills it](bugs/S101-members-in-the-manifest.md). The
 ledger tells a reply that may quote a value by its having a string, so the id that `XADD` returns also made an erasure wait, until [S5](bugs/S5-erasure-began-again.md).

@@ -7,8 +7,12 @@ only before. And a crash while a node set its stores aside left `struck-N.new`, 
 
 **Fix.** Once the region's ledger has forgotten, the eraser also waits for the replies that have been copied. A node removes such drafts as it starts.
 
-**Left.** A region that got a reply over 20 minutes after another, as in a long cut, can copy it after the other's nodes have finished. Those then have it until their next round. This was reasoned, and not seen.
+**A reply that came late.** A region that got a reply over 20 minutes after another, as in a long cut, could copy it after the other's nodes had finished. The simulator showed that.
+From version 6 an eraser also asks a leader in each other region how far its ledger must age, and waits for that before it looks for copies (`replica/erase_abroad.go`). It keeps the
+answers with its own marks, so a restart or a new leader does not begin the wait again. To copy no reply that is older than the window would have needed no message, but would have let a wrong clock drop an id.
 
-**Tests.** `TestAnErasureWaitsForAReplyThatAStrongRequestCopies`. `TestEraseLeavesNoValueThatARandomLoadHasRemoved` writes marked values with commands of every type, at every level, and searches the files.
+**Left.** A strong request that read the reply just before its region forgot it could enter the log just after the eraser has looked. That is a window of one round trip, and was reasoned, not seen.
 
-**Cost.** Where strong requests keep copying such replies, a round may wait for up to 80 minutes, and not 40. It needs no version.
+**Tests.** `TestAnErasureWaitsForAReplyThatAStrongRequestCopies` and `TestAnErasureWaitsForAReplyThatReachedAnotherRegionLate`. `TestEraseLeavesNoValueThatARandomLoadHasRemoved` writes marked values with commands of every type, at every level, and searches the files.
+
+**Cost.** Where strong requests keep copying such replies, a round may wait for up to 80 minutes, and not 40. Only the wait for other regions needs version 6. It adds eight small messages a second for each replica at most, while it lasts.

@@ -32,6 +32,7 @@ type Eraser struct {
 	deletions   hlc.Timestamp // a place in their queue
 	streams     hlc.Vector
 	marks       ReplyMarks
+	abroad      repliesAbroad
 	generations [replyWaits]uint64 // to be reached
 	logs        [2]*consensus.Forgetting
 	// searchFrom is the next place in the agreed state, and outdated the keys before it that are still to be merged.
@@ -60,7 +61,8 @@ func NewEraser(r *Replica, marks ReplyMarks) *Eraser {
 	e := &Eraser{shardLogs: &r.shardLogs, erasable: r, marks: marks}
 	e.tables = e.presentTables()
 	e.inquiry = inquiry{shardLogs: &r.shardLogs, ask: r.ask, dueBy: r.Peers.Wall()}
-	r.prober.inquiry = &e.inquiry
+	e.abroad = repliesAbroad{shardLogs: &r.shardLogs, marks: marks}
+	r.prober.inquiry, r.prober.abroad = &e.inquiry, &e.abroad
 	e.stages = []erasingStage{
 		{status.OtherRegions, e.inquiry.learnWrites},
 		{status.Expiry, e.inquiry.learnReclaims},
@@ -74,7 +76,7 @@ func NewEraser(r *Replica, marks ReplyMarks) *Eraser {
 		{status.Replies, e.markQueues},
 		{status.StrongCopies, e.mergeOutdated},
 		{status.Backlogs, e.streamsTrimmed},
-		{status.Replies, func() bool { return e.forgotten(regionalReplies) }},
+		{status.Replies, e.forgottenEverywhere},
 		{status.Members, e.untilDone(e.passStrongLog)},
 		{status.Replies, func() bool { return e.markReplies(copiedReplies) }},
 		{status.Replies, func() bool { return e.forgotten(agreedReplies) && e.forgotten(copiedReplies) }},

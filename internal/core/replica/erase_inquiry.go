@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/frontier"
-	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -107,10 +106,7 @@ func (r *Replica) ask(holder topology.NodeID, asked question) {
 		r.answerQuestion(holder, asked)
 		return
 	}
-	r.Peers.Send(holder, peers.Address{Channel: peers.Probes, Shard: r.shard}, func(w *wire.Writer) {
-		w.Byte(questionMessage)
-		w.Fixed(asked.number)
-		w.Vector(asked.past)
+	r.sendProbing(holder, questionMessage, asked.number, asked.past, func(w *wire.Writer) {
 		w.Stamp(asked.dueBy)
 		w.Stamp(asked.reclaimedBy)
 	})

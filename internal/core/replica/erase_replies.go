@@ -12,6 +12,15 @@ import (
 // A mark's name changes whenever its ledger may have got older replies by any way but its own log's writes.
 type ReplyMarks map[string]uint64
 
+// note returns the generation to wait for, which is no later than the first that was noted under its name.
+func (m ReplyMarks) note(name string, generation uint64) uint64 {
+	if earlier := m[name]; earlier > 0 {
+		generation = min(generation, earlier)
+	}
+	m[name] = generation
+	return generation
+}
+
 // replyWait is one of the waits for a ledger.
 type replyWait int
 
@@ -34,6 +43,7 @@ func (l *shardLogs) ledgerOf(wait replyWait) (ledger *once.Ledger, markName stri
 
 // KeepMarks copies those marks that still hold for this replica.
 func (r *Replica) KeepMarks(from, to ReplyMarks) {
+	r.keepAbroad(from, to)
 	if len(from) == 0 || r.regional.Copying() {
 		return
 	}
@@ -51,16 +61,18 @@ func (e *Eraser) markReplies(wait replyWait) bool {
 	if !known {
 		return false
 	}
-	if earlier := e.marks[name]; earlier > 0 {
-		number = min(number, earlier)
-	}
-	e.marks[name], e.generations[wait] = number, number
+	e.generations[wait] = e.marks.note(name, number)
 	return true
 }
 
 func (e *Eraser) forgotten(wait replyWait) bool {
 	ledger, _ := e.ledgerOf(wait)
 	return ledger.Generation() >= e.generations[wait]
+}
+
+// forgottenEverywhere asks abroad from the first, so that the three waits overlap.
+func (e *Eraser) forgottenEverywhere() bool {
+	return e.abroad.gone(e.inquiry.past) && e.forgotten(regionalReplies)
 }
 
 // ageQuotes lets time pass often in a quiet log whose ledger an erasure would wait for. The time since a

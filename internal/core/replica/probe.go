@@ -30,6 +30,9 @@ const (
 	// These go between the shards of one region, from version.Sixth (holes.go).
 	silencesQuestionMessage
 	silencesAnswerMessage
+	// These are an erasure's too, from version.Sixth (erase_abroad.go).
+	repliesQuestionMessage
+	repliesAnswerMessage
 )
 
 const (
@@ -85,8 +88,9 @@ type prober struct {
 	// answerers has, for each region, the replica that was first to answer the latest probe, or nothing.
 	answerers [hlc.Regions][]topology.NodeID
 
-	// inquiry is that of the latest erasure, if there has been one.
+	// These are of the latest erasure, if there has been one.
 	inquiry *inquiry
+	abroad  *repliesAbroad
 
 	// Any goroutine may use these.
 	oldest   atomic.Pointer[proof]
@@ -152,10 +156,15 @@ func (p *prober) targets(region hlc.Region) []topology.NodeID {
 }
 
 func (p *prober) send(to topology.NodeID, kind byte, number uint64, shown hlc.Vector) {
-	p.Peers.Send(to, peers.Address{Channel: peers.Probes, Shard: p.shard}, func(w *wire.Writer) {
+	p.sendProbing(to, kind, number, shown, func(*wire.Writer) {})
+}
+
+func (l *shardLogs) sendProbing(to topology.NodeID, kind byte, number uint64, vector hlc.Vector, rest func(*wire.Writer)) {
+	l.Peers.Send(to, peers.Address{Channel: peers.Probes, Shard: l.shard}, func(w *wire.Writer) {
 		w.Byte(kind)
 		w.Fixed(number)
-		w.Vector(shown)
+		w.Vector(vector)
+		rest(w)
 	})
 }
 
@@ -179,6 +188,10 @@ func (r *Replica) receiveProbing(from topology.NodeID, body []byte) error {
 		r.answerQuestion(from, asked)
 	case kind == questionAnswerMessage:
 		r.prober.inquiry.takeAnswer(from, number, shown)
+	case kind == repliesQuestionMessage:
+		r.answerOfReplies(from, number, shown)
+	case kind == repliesAnswerMessage:
+		return r.prober.abroad.takeAnswer(from, number, reader)
 	case kind == silencesQuestionMessage || kind == silencesAnswerMessage:
 		return r.holes.receive(from, kind, number, shown, reader)
 	default:

@@ -104,3 +104,26 @@ func TestAStateThatIsGivenUpTakesNoRowOfADownload(t *testing.T) {
 		s.expect(rowWith(keeper, "stray") == nil, "the new state has the row")
 	})
 }
+
+// ap gets the reply when us has long forgotten it, and a strong request there copies it to every replica.
+func TestAnErasureWaitsForAReplyThatReachedAnotherRegionLate(t *testing.T) {
+	const window = time.Minute
+	stageWith(t, 1, withWindow(window), func(s scene) {
+		writer, machine := s.visit(us), s.in(us)[0]
+		heal := s.cutOff(ap)
+		writer.writes("SET k secret")
+		writer.writes("ONCE id GETDEL k")
+		s.Sleep(2*window + 20*time.Second)
+		heal()
+		erasing := eraseAt(machine)
+		erasing.await(s, 45*time.Second, func() {})
+		late := s.visit(ap)
+		late.writes("SET k other")
+		late.writes("STRONG GET k")
+		s.Sleep(5 * time.Second)
+		s.expect(rowWith(machine, "secret") != nil, "the reply was not copied")
+		obstacle := erasing.await(s, 5*window, func() {})
+		row := rowWith(machine, "secret")
+		s.expect(obstacle == "" && row == nil, "it waits for %q, and the value is in %q", obstacle, row)
+	})
+}

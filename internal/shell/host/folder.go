@@ -32,9 +32,6 @@ const (
 )
 
 const (
-	// maxDamagedFolders stops a bad disk from filling itself. Any of them may be
-	// the last copy of something, so at the bound the node refuses to go on.
-	maxDamagedFolders = 8
 	// shortestLife spaces out restarts while their cause lasts.
 	shortestLife = time.Second
 )
@@ -152,7 +149,7 @@ func (h *host) setAside(damage error) error {
 	if failure, ofOneStore := errors.AsType[storeFailure](damage); ofOneStore {
 		paths = []string{h.inStores(failure.store)}
 	}
-	aside, err := h.unusedDamagedFolder()
+	aside, err := h.unusedFolder(damagedFolder)
 	if noted, err := h.noteDamagedTable(damage, aside); noted || err != nil {
 		return err
 	}
@@ -173,14 +170,4 @@ func (h *host) setAside(damage error) error {
 	h.Logger.Error("set damaged data aside, and will refill from peers; keep it, since it may hold the only copy of a write, and see `tidemark status`",
 		"moved_to", aside, "error", damage)
 	return nil
-}
-
-func (h *host) unusedDamagedFolder() (string, error) {
-	for number := 1; number <= maxDamagedFolders; number++ {
-		path := filepath.Join(h.Folder, fmt.Sprintf(damagedFolder, number))
-		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
-			return path, nil
-		}
-	}
-	return "", fmt.Errorf("%s already has %d damaged copies; check the disk, and move them to another", h.Folder, maxDamagedFolders)
 }

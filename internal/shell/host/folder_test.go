@@ -14,17 +14,17 @@ import (
 
 func TestDamagedDataIsNeverDeleted(t *testing.T) {
 	h := &host{Options: Options{Folder: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-	for number := 1; number <= maxDamagedFolders+1; number++ {
+	for number := 1; number <= mostFoldersInADay+1; number++ {
 		name := fmt.Sprint("file-", number)
 		for _, store := range [...]string{logStore, stateStore} {
 			os.MkdirAll(filepath.Join(h.inStores(store), name), 0o755)
 		}
 		err := h.setAside(errors.New("damage"))
-		if overBound := number > maxDamagedFolders; (err != nil) != overBound || h.hasStores() != overBound {
+		if overBound := number > mostFoldersInADay; (err != nil) != overBound || h.hasStores() != overBound {
 			t.Errorf("setting aside number %d gave %v", number, err)
 		}
 	}
-	if kept, _ := filepath.Glob(filepath.Join(h.Folder, "*", "*", "file-*")); len(kept) != 2*(maxDamagedFolders+1) {
+	if kept, _ := filepath.Glob(filepath.Join(h.Folder, "*", "*", "file-*")); len(kept) != 2*(mostFoldersInADay+1) {
 		t.Errorf("only these are left: %v", kept)
 	}
 }

@@ -60,8 +60,8 @@ func (h *host) committedTo(number version.Number) bool {
 	return h.layout.Load().Gate.Active >= number && h.keeper.SavedFloor() >= number
 }
 
-// mostDamagedTables is how many of the folders damaged-N may each be for one table. Damage that goes on costs the whole store.
-const mostDamagedTables = maxDamagedFolders / 2
+// mostDamagedTables is how many of a day's folders damaged-N may each be for one table. Damage that goes on costs the whole store.
+const mostDamagedTables = mostFoldersInADay / 2
 
 // damageNote tells the next process which rows of the state store to give up, before its core starts.
 type damageNote struct {
@@ -75,7 +75,7 @@ func (h *host) damageNotePath() string { return filepath.Join(h.inStores(stateSt
 // noteDamagedTable has damage in one table cost only its group, which then refills as if the whole store had been lost.
 func (h *host) noteDamagedTable(damage error, aside string) (noted bool, err error) {
 	blamed, ofTable := errors.AsType[runs.TableError](damage)
-	if !ofTable || aside == "" || filepath.Base(aside) > fmt.Sprintf(damagedFolder, mostDamagedTables) {
+	if !ofTable || aside == "" || h.recentFolders(damagedFolder) >= mostDamagedTables {
 		return false, nil
 	}
 	// An earlier note that is still there has been carried out, since only then does the store read anything.

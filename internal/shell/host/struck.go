@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,10 +14,7 @@ import (
 const (
 	struckFolder = "struck-%d"
 	draftSuffix  = ".new"
-	// maxStruckFolders bounds the room that such copies hold. Any of them may have
-	// the only copy of a write, so at the bound the node waits for one to be moved.
-	maxStruckFolders = 8
-	copyRetry        = 10 * time.Second
+	copyRetry    = 10 * time.Second
 )
 
 // copyStores implements node.Config.CopyStores. It keeps trying, since the node must not go on without the copy.
@@ -40,14 +36,8 @@ func (h *host) copyStores(done func()) {
 
 // copyStoresOnce makes the copy under another name, so that a folder with the final name is whole.
 func (h *host) copyStoresOnce() (folder string, err error) {
-	for number := maxStruckFolders; number > 0; number-- {
-		path := filepath.Join(h.Folder, fmt.Sprintf(struckFolder, number))
-		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
-			folder = path
-		}
-	}
-	if folder == "" {
-		return "", fmt.Errorf("%s already has %d struck-N folders; move one elsewhere", h.Folder, maxStruckFolders)
+	if folder, err = h.unusedFolder(struckFolder); err != nil {
+		return "", err
 	}
 	draft := folder + draftSuffix
 	// A log that is truncated or replaced between the two stores' copies no longer continues its checkpoint.
@@ -67,7 +57,7 @@ func (h *host) copyStoresOnce() (folder string, err error) {
 // removeStruckDrafts is for a node that is starting. It gave nothing up for a copy that it had not finished,
 // and a draft's links would keep deleted values and their room for ever.
 func (h *host) removeStruckDrafts() {
-	for _, draft := range h.numberedFolders(struckFolder+draftSuffix, maxStruckFolders) {
+	for _, draft := range h.numberedFolders(struckFolder + draftSuffix) {
 		if err := os.RemoveAll(draft); err != nil {
 			h.Logger.Warn("cannot remove an unfinished copy of the stores, which may have deleted values", "error", err)
 		}
@@ -100,20 +90,9 @@ func (h *host) checkCopy(draft string) error {
 func (h *host) watchStruckFolders(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
 		h.struck.Store(new(h.struckFolders()))
-		h.damaged.Store(new(h.numberedFolders(damagedFolder, maxDamagedFolders)))
+		h.damaged.Store(new(h.numberedFolders(damagedFolder)))
 	}
 }
 
 // struckFolders returns the paths of the copies that are in the data folder now.
-func (h *host) struckFolders() []string { return h.numberedFolders(struckFolder, maxStruckFolders) }
-
-func (h *host) numberedFolders(format string, most int) (paths []string) {
-	for number := 1; number <= most; number++ {
-		path := filepath.Join(h.Folder, fmt.Sprintf(format, number))
-		_, err := os.Stat(path)
-		if err == nil {
-			paths = append(paths, path)
-		}
-	}
-	return paths
-}
+func (h *host) struckFolders() []string { return h.numberedFolders(struckFolder) }

@@ -151,14 +151,21 @@ func (s *Store) markForRewriting(span disk.Span) (marked <-chan struct{}) {
 	if s.family != nil { // the bounds of a range key must be whole families
 		span = disk.Span{Start: span.Start[:s.family(span.Start)], End: span.End[:s.family(span.End)]}
 	}
-	committed := make(chan struct{})
 	if bytes.Compare(span.Start, span.End) >= 0 {
+		committed := make(chan struct{})
 		close(committed)
 		return committed
 	}
+	return s.enqueueOwn(write{batch: new(disk.Batch), rewrite: &span})
+}
+
+// enqueueOwn is Write for the store itself.
+func (s *Store) enqueueOwn(own write) (committed <-chan struct{}) {
+	own.committed = make(chan struct{})
+	s.queued.Add(int64(own.batch.Memory()))
 	s.mutex.Lock()
-	s.queue = append(s.queue, write{batch: new(disk.Batch), rewrite: &span, committed: committed})
+	s.queue = append(s.queue, own)
 	s.mutex.Unlock()
 	s.changed.Signal()
-	return committed
+	return own.committed
 }

@@ -73,6 +73,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		MaxOpenFiles: s.options.OpenFiles,
 		// The layout of a write-ahead log depends on this, and records.go must know it.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
+		MaxManifestFileSize:         manifestBytes,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
 		FlushDelayDeleteRange:       spanDeletionLifetime,

@@ -25,7 +25,7 @@ func (s *Store) Purge(ctx context.Context, within time.Duration) error {
 		return err
 	}
 	defer end()
-	for _, step := range []func(context.Context) error{s.awaitEarlierViews, s.replaceLogs, s.rewriteAll, s.awaitReplacedTables} {
+	for _, step := range []func(context.Context) error{s.awaitEarlierViews, s.replaceLogs, s.rewriteAll, s.replaceManifests, s.awaitReplacedTables} {
 		err := step(ctx)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -121,6 +121,36 @@ func (s *Store) rewriteAll(ctx context.Context) error {
 
 // afterAllKeys is so because no shard has so high a number.
 var afterAllKeys = []byte{0xff, 0xff, 0xff, 0xff}
+
+// manifestBytes is the size past which Pebble begins a new manifest, once that has recorded as many changes as there are tables.
+const manifestBytes = 256 << 10
+
+// replaceManifests is needed since those name the first and last row of every table that there has been, and a set's member is a name.
+// Pebble has no call that begins a new one. So this fills them, by flushing the deletion of a long name that no row has.
+func (s *Store) replaceManifests(ctx context.Context) error {
+	old, err := s.manifests()
+	filler := slices.Concat(afterAllKeys[:3], make([]byte, manifestBytes/16))
+	for present := old; err == nil && overlap(old, present); present, err = s.manifests() {
+		const rest = 20 * time.Millisecond // in which compactions keep the flushed tables few
+		batch := new(disk.Batch)
+		batch.Delete(filler)
+		select {
+		case <-s.enqueueOwn(write{batch: batch}):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := s.db.Flush(); err != nil {
+			return err
+		}
+		time.Sleep(rest)
+	}
+	return err
+}
+
+func (s *Store) manifests() ([]string, error) {
+	names, err := s.namesEndingIn("")
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, manifestPrefix) }), err
+}
 
 // awaitReplacedTables waits for Pebble to delete them, which it does at a pace, and only when no scan is reading them.
 func (s *Store) awaitReplacedTables(ctx context.Context) error {
