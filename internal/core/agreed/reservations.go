@@ -109,7 +109,9 @@ func doubtedThrough(doubtedAt hlc.Timestamp, held, offered cell.Cell, begunBefor
 }
 
 // Partial implements consensus.Machine.
-func (m *Machine) Partial() bool { return m.table.Partial() || m.book.Partial() || m.ledger.Fetching() }
+func (m *Machine) Partial() bool {
+	return m.table.Partial() || m.table.HasWideKeys() || m.book.Partial() || m.ledger.Fetching()
+}
 
 // Await implements consensus.Machine.
 func (m *Machine) Await(expect, done func()) (fetches int) {

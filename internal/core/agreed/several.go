@@ -73,12 +73,13 @@ func (m *Machine) absorbOthers(encoded []byte, offered *hlc.Vector) (shown map[s
 	})
 }
 
-func (m *Machine) expectOthers(store disk.Store, encoded []byte) {
+func (m *Machine) expectOthers(store disk.Store, encoded []byte) (anyLarge bool) {
 	eachOther(encoded, func(other *otherOffer) bool {
-		m.table.Expect(store, other.Delta.Key)
+		anyLarge = m.expectMerge(store, other.Delta) || anyLarge
 		m.expectNotes(store, other.Delta)
 		return true
 	})
+	return anyLarge
 }
 
 // recallMarks is recall for a transaction's other keys. Its id is kept on the first, but a lost attempt may have written only these.

@@ -44,7 +44,7 @@ func peekWrite(r wire.Reader) (id, key []byte) {
 
 // expectWrite starts to fetch a local write's key, its id, and the rows that it needs of a large collection.
 func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
-	if id, _ := peekWrite(*r); len(id) == 0 && !m.data.table.MayReadDisk() {
+	if id, key := peekWrite(*r); len(id) == 0 && !m.data.table.MayReadDiskFor(key) {
 		return
 	}
 	c := &m.expected
@@ -81,11 +81,15 @@ func (m *Machine) foreseeBatch(store disk.Store, batch Batch) {
 
 // expectDelta is expectParts for an encoded delta.
 func expectDelta(store disk.Store, large *table.Record, encoded wire.Reader) {
-	if large != nil {
+	if large == nil {
+		return
+	}
+	if !large.MissesAllOf(cell.PartsIn(encoded)) {
 		var delta cell.Delta
 		delta.Decode(&encoded)
-		expectParts(store, large, delta.Parts)
+		large.RehearseMerge(delta.Parts)
 	}
+	large.ExpectMissed(store)
 }
 
 // expectParts starts to fetch the rows that some parts will meet. Large is what the table's Expect returned.
@@ -93,8 +97,6 @@ func expectParts(store disk.Store, large *table.Record, parts []cell.Part) {
 	if large == nil {
 		return
 	}
-	for _, part := range parts {
-		large.Cell(part.Name)
-	}
+	large.RehearseMerge(parts)
 	large.ExpectMissed(store)
 }

@@ -65,9 +65,13 @@ func encodeKeys(command byte, through hlc.Timestamp, keys [][]byte) []byte {
 	return w.Bytes
 }
 
+// expectKeys is for a mark or a reclaim, each of which goes through its key.
 func (m *Machine) expectKeys(store disk.Store, r *wire.Reader) {
 	for r.More() {
-		m.data.table.Expect(store, r.Blob())
+		if large := m.data.table.Expect(store, r.Blob()); large != nil {
+			large.MissElements()
+			large.ExpectMissed(store)
+		}
 	}
 }
 

@@ -166,7 +166,9 @@ func (m *Machine) ShownBeforeLoss() hlc.Vector {
 func (m *Machine) Regained() bool { return m.ShownBeforeLoss().Within(m.shownFrontier()) }
 
 // Partial implements consensus.Machine.
-func (m *Machine) Partial() bool { return m.data.table.MayReadDisk() || m.data.ledger.Fetching() }
+func (m *Machine) Partial() bool {
+	return m.data.table.MayReadDisk() || m.data.table.HasWideKeys() || m.data.ledger.Fetching()
+}
 
 // Allow implements consensus.Machine.
 func (m *Machine) Allow(effort int, expect func()) (spent int) {

@@ -4,7 +4,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/ties"
 	"github.com/quayside/tidemark/internal/model/cell"
-	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -43,8 +42,8 @@ type bundle struct {
 	echo     awaitedEcho
 	outcomes []outcome
 	noted    bool // as shown
-	// fetches counts the keys that have yet to come from the disk. If any had to, the bundle is cold, and has only its group.
-	fetches int
+	// If any of its keys or their rows had to come from the disk, the bundle is cold, and has only its group.
+	fetches rowFetches
 	cold    bool
 }
 
@@ -93,12 +92,7 @@ func (r *Replica) publishBundle(c *Call, reply []byte) {
 func (r *Replica) awaitTiedKeys(c *Call, b *bundle, reply []byte) {
 	c.fetchedTiedKeys = true
 	r.enter(c, timeline.Disk)
-	r.waitlist.Await(&c.Call, func() *command.Error {
-		if b.fetches > 0 {
-			return ErrSlowDisk
-		}
-		return nil
-	}, func() { r.publish(c, reply) })
+	r.waitlist.Await(&c.Call, b.fetches.obstacle, func() { r.publish(c, reply) })
 }
 
 // findBundle returns that of a call's key, and of all that must go with it.
@@ -124,20 +118,18 @@ func (r *Replica) findBundle(c *Call) *bundle {
 
 // fetchTiedKeys sends for those that are not cached. Nothing in this region need have touched the keys of another's transaction.
 func (r *Replica) fetchTiedKeys(b *bundle) {
-	fetched := func() {
-		if b.fetches--; b.fetches == 0 {
-			r.fetches++
-		}
-	}
+	b.fetches.replica = r
 	for tied := range b.group.Names {
 		for _, keys := range [...]*table.Table{r.regional.Table(), r.agreed.Table()} {
 			if !keys.Cached(tied) {
 				b.cold = true
-				b.fetches++
-				keys.Fetch(r.State, tied, fetched)
+				b.fetches.awaited++
+				keys.Fetch(r.State, tied, b.fetches.end)
 			}
 		}
+		b.fetches.startCopies(tied, false)
 	}
+	b.cold = b.cold || b.fetches.awaited > 0
 }
 
 // compareTiedKeys finds what the region lacks of each.

@@ -17,12 +17,12 @@ func (r *Replica) Prefetch(user string, c *command.Command) {
 
 // awaitDisk runs next once a fetch has cleared the obstacle, unless an earlier attempt at another node answers first.
 // This attempt has submitted nothing yet, and so can be left.
-func awaitDisk(await func(*call.Call, call.Obstacle, func()), c *Call, obstacle **command.Error, next func()) {
+func awaitDisk(await func(*call.Call, call.Obstacle, func()), c *Call, obstacle call.Obstacle, next func()) {
 	await(&c.Call, func() *command.Error {
 		if c.LateAnswer != nil {
 			return nil
 		}
-		return *obstacle
+		return obstacle()
 	}, func() {
 		if c.LateAnswer != nil {
 			c.Done(*c.LateAnswer)
@@ -58,5 +58,5 @@ func (r *Replica) readLarge(c *Call, record *table.Record) {
 	c.fetchRounds++
 	r.Counters["reads from disk"]++
 	r.enter(c, timeline.Disk)
-	awaitDisk(r.waitlist.Park, c, &obstacle, func() { r.readFetched(c) })
+	awaitDisk(r.waitlist.Park, c, func() *command.Error { return obstacle }, func() { r.readFetched(c) })
 }

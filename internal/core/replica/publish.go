@@ -50,6 +50,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		await = r.waitlist.Park // until the entry's other commands have been applied, so that one comparison serves them all
 		r.fetches++             // and no longer
 	}
+	large := !theirHead.Small() || !ourHead.Small()
 	rested := r.restBefore(theirHead.EffortToCompare(ourHead))
 	r.enter(c, timeline.RegionalLog)
 	await(&c.Call, func() *command.Error {
@@ -77,6 +78,9 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		}
 		if r.needsBundle(c) {
 			r.publishBundle(c, reply)
+			return
+		}
+		if large && r.awaitsCopies(c, reply) {
 			return
 		}
 		ours, theirs := r.regional.Record(c.Key), r.agreed.Record(c.Key)

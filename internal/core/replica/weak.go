@@ -227,7 +227,7 @@ func (r *Replica) fetch(c *Call, start func(disk.Store, string, []byte, func()),
 	r.enter(c, timeline.Disk)
 	obstacle := ErrSlowDisk
 	start(r.State, c.User, c.Key, func() { obstacle, r.fetches = nil, r.fetches+1 })
-	awaitDisk(r.waitlist.Await, c, &obstacle, next)
+	awaitDisk(r.waitlist.Await, c, func() *command.Error { return obstacle }, next)
 }
 
 // whenCovered runs next when this replica covers the call's token.

@@ -24,7 +24,7 @@ const (
 // cache is chunks that have been read back from disk. Their rows never change.
 type cache struct {
 	chunks  []*chunk        // the most recently used last
-	readers []hlc.Timestamp // the ends of chunks that have just been reached
+	readers []hlc.Timestamp // the ends of chunks that have just been reached, and the places at which readers wait
 	loading bool
 }
 
@@ -53,6 +53,10 @@ func (c *cache) add(loaded []*chunk) {
 	c.chunks = slices.Delete(c.chunks, 0, len(c.chunks)-kept)
 }
 
+func (c *cache) noteReader(after hlc.Timestamp) {
+	c.readers = append(c.readers[max(0, len(c.readers)-mostReaders+1):], after)
+}
+
 func (c *cache) forget(through hlc.Timestamp) {
 	c.chunks = slices.DeleteFunc(c.chunks, func(cached *chunk) bool { return cached.last <= through })
 }
@@ -67,7 +71,8 @@ func (q *Queue) storedAfter(after hlc.Timestamp) *chunk {
 	found := c.chunks[index]
 	c.chunks = append(slices.Delete(c.chunks, index, index+1), found)
 	if !found.read {
-		found.read, c.readers = true, append(c.readers[max(0, len(c.readers)-mostReaders+1):], found.last)
+		found.read = true
+		c.noteReader(found.last)
 	}
 	return found
 }
@@ -91,10 +96,18 @@ func (q *Queue) load(after hlc.Timestamp, count int) (loaded []*chunk) {
 }
 
 // Fetching reports whether reading about size bytes after a time would wait for the disk, while a read ahead is under way.
+// It also does if the reader starts at a new place, which the next ReadAhead then fetches.
 // A reader that then tries again later cannot be kept out for good, so long as it does so before each ReadAhead.
 func (q *Queue) Fetching(after hlc.Timestamp, size int) bool {
 	c := &q.cache
-	for after = max(after, q.trimmed); c.loading && size > 0 && after < q.older; {
+	after = max(after, q.trimmed)
+	if after < q.older && c.find(after) < 0 {
+		if !slices.Contains(c.readers, after) {
+			c.noteReader(after)
+		}
+		return true
+	}
+	for c.loading && size > 0 && after < q.older {
 		index := c.find(after)
 		if index < 0 {
 			return true

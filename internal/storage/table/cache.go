@@ -130,6 +130,7 @@ func (r *Record) store() { r.storeEncoded(nil) }
 // storeEncoded is store for a caller that may have encoded the head already.
 func (r *Record) storeEncoded(encodedHead []byte) {
 	r.inherit() // TryRead cannot look at the table, and so takes the vector as it is stored
+	r.noteWidth()
 	c := r.table.cache
 	if len(r.elements) > 0 && r.shedAt != r.table.durable {
 		r.shed()

@@ -133,6 +133,9 @@ func (r *Record) planFetch(round int) *excerptFetch {
 	if f.scan.whole {
 		f.mostRows = 2 * r.elementCount // the disk may have some that have since been dropped
 		f.mostBytes = r.effortToScan()
+		if f.scan.end > scoreRows {
+			f.mostRows, f.mostBytes = 2*f.mostRows, 2*f.mostBytes
+		}
 	}
 	f.mostBytes += f.names * rowEffort
 	return f

@@ -65,7 +65,7 @@ func (t *Table) ExpectForeseen(store disk.Store, key []byte) (large *Record) {
 }
 
 func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
-	if !t.MayExpect() || !t.MayReadDisk() {
+	if !t.MayExpect() || !t.MayReadDiskFor(key) {
 		return false, nil
 	}
 	record, cached := t.cached(key, getting)

@@ -58,6 +58,7 @@ type Table struct {
 	allowance allowance // inside Allow
 	tally     *Tally    // inside a transaction
 
+	wide           map[string]bool     // see noteWidth
 	excerpts       map[string]*excerpt // by key
 	excerptBytes   int
 	excerptFetches map[excerptID]*excerptFetch
@@ -84,7 +85,7 @@ type checkpoint uint64
 // Open returns the table stored in space.
 func Open(space disk.Space, cache *Cache) *Table {
 	t := &Table{space: space, cache: cache, working: new(Record), large: map[string]*Record{}, fetches: map[string]*pendingFetch{}}
-	t.vacancies = vacancies{}
+	t.vacancies, t.wide = vacancies{}, map[string]bool{}
 	cache.register(t)
 	return t
 }
