@@ -484,6 +484,9 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [S11: Deleted elements stopped a script half way](S11-stopped-by-tombstones.md)
 - [S12: Refilling an expired set stopped all nine nodes](S12-refill-of-an-expired-key.md)
 - [S13: `TTL` in a script stopped all nine nodes](S13-ttl-of-a-key-in-parts.md)
+- [S101: `erase` left the names of deleted rows in Pebble's manifest](S101-members-in-the-manifest.md)
+- [S102: a node stopped at its ninth repair, however long that had taken](S102-ninth-damaged-folder.md)
+- [N19: the core read large collections from the disk itself](N19-core-read-large-keys.md)
 - [S14: A stream of very small fields held up its reader's node](S14-stream-of-small-fields.md)
 - [S15: A user with no rights could fill every disk](S15-no-rights-filled-disks.md)
 - [S16: `erase` left a value that a script had quoted in an error or a status](S16-erase-kept-a-scripts-error.md)
