@@ -58,7 +58,8 @@ func CostOnKey(record *table.Record, key []byte, steps []command.Step, watching 
 		cost = ScanCost(record)
 	}
 	cost += times(min(forecastOf(new(table.Record), key, steps, shownPass).work, mostTransactionWork), readByte) // on what they themselves write
-	dated := false                                                                                               // only the first TTL can go through the key
+	// Only the first TTL can go through the key.
+	dated := false
 	for c := range commandsOn(key, steps) {
 		if cost > mostPriced {
 			break
