@@ -91,7 +91,7 @@ Two late tests spoke against it.
   hundreds of times in 100 s. Those ten then waited for earlier disks in the same way. The run ended before all its writes could be read back, so it does not show that nothing was lost.
 
 Both waits came from the check for snapshots, and each is now a script that failed first. In the first, the two lacked what the lone voter had published, and had yet to hear the register.
-So nothing is exposed while the register is closed and another member of the set could have gone alone. The second was [A82](bugs/A82-rejoining-a-lone-voter.md), which is mended only for logs with a set.
+So nothing is exposed while the register is closed and another member of the set could have gone alone. The second was [A82](bugs/A82-rejoining-a-lone-voter.md), which was at first mended only for logs with a set.
 The first history then passed four rounds of four on real processes. [The last check](last-check.md#two-machines-at-once) played each once more on processes. Both waited before the mends and neither did afterwards, and no write was lost.
 
 What stays is that a busy fleet excuses too often. An arbiter could record the index from which a member is missing, so that one which has since caught up may still claim. That was not built.

@@ -1,4 +1,4 @@
-# A82: Machines that rejoin a lone voter are taken for snapshots (open)
+# A82: Machines that were only away are taken for lost disks (partly open)
 
 **Found** on 36 machines with [in-sync sets](../in-sync-sets.md), and then shown in the simulator without them.
 
@@ -7,10 +7,14 @@
 **Cause.** The lone voter commits the join by itself, and the register then names the newcomer and the vacant third as hosts. While the newcomer sets its store aside, the
 lone voter loses its lead. Both disks now seem to have voted under a founding that they lack, so that log exposes them to the others on the same disks.
 
-**What was mended.** A member whose log has an in-sync set is not exposed while the lone voter is present with proof and still in every quorum (`isRejoiningLoneVoter`).
-We expect the same rule to serve beside a vacant slot. It was left out there because it changes the recovery of every cluster, and had no independent test.
+**Fix.** The machine in the vacant slot is not counted while the lone voter is present with proof, and is still in every quorum (`isRejoiningLoneVoter`). One disk is then left, which exposes nothing.
+It is counted after all if its memento shows it to be old, or if the lone voter's log shows that it has voted in a later life.
 
-**Test.** `TestMachinesThatRejoinALoneVoterAreNotTakenForSnapshotsByTheirOtherShards`, marked as known to fail.
+**Why that is safe.** The rule changes no decision of this log, whose lone voter has every committed entry. It only withholds a suspicion from the machines' other logs.
+That suspicion was gone anyway as soon as the lone voter had recovered the log with either machine, so no check could rest on it. The other logs' own evidence is untouched.
+
+**Tests.** `TestMachinesThatRejoinALoneVoterAreNotTakenForSnapshotsByTheirOtherShards`, which was marked as known to fail, and `TestOnlyAMachineThatALoneVoterLeftOutIsExcusedForMissingItsRecovery`.
+It also passed 200 seeds, and 200 with `--local-disks`. It costs nothing, and needs no new version.
 
 ## The same fault beside a replaced machine
 
@@ -55,3 +59,19 @@ and in the simulator. `trust-disks` keeps them too, which was tried only in the 
 
 **Tests.** `TestAStruckMachineThatReturnsIsNotTakenForALostDisk`, marked as known to fail, and `TestTheWaitForAStruckMachineThatReturnsEndsWithNoLoss`.
 `strike-running` reports the wait as this known issue, gives the strike, and then demands every write.
+
+## A second attempt at those two
+
+[One rule](A82-left-out-is-not-lost.patch) ends both waits. A machine is not expected to have the latest unclean recovery if the best log shows it as vacant or struck since, and the register has it on the same host.
+That also holds once it has promised the next recovery, which is what had defeated the first attempt: a promise costs it its proof. Both marked tests passed, in two seeds of two.
+
+It was left out, because it trades the wait for writes that can go missing.
+
+| history | today | with the patch |
+| --- | --- | --- |
+| As above, but K boots from a snapshot that lacks an unsent write | The shard waits, and the write returns with the successor | The region serves without the write, and refuses only its token. To put the successor back is no longer enough. The write returned once K and V were emptied as well, and the strike that `status` gave was run |
+| S and the struck V go on while K is away. S is then emptied, and V boots from a snapshot from before the strike (reasoned) | V's disk is seen to be old | It is not, although the manual says that a disk from before the last recovery is noticed |
+
+The second could be closed by asking V for proof. The first cannot, since the nodes see exactly what they see when K has only rebooted. `TestTheWaitForAMachineWhoseSlotWasVacantEndsWithNoLoss` fails on it.
+So one of the two tests has to give way. That snapshot is outside the assumptions, and a region with no earlier unclean recovery already goes on in the same case, which argues for the patch.
+We kept the wait, since `trust-disks` ends it with no loss, and an operator who runs that has been asked whether a disk was restored.

@@ -357,7 +357,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A56: a copy that is interrupted starts its ids again](A56-ids-copied-from-the-first.md)
 - [A57: A struck region on a snapshot took a buried write for a lost one](A57-buried-taken-for-lost.md)
 - [A64: a shard that was passed, and resumes in a cut, refuses clients who stayed (open)](A64-passed-and-then-cut.md)
-- [A82: Machines that rejoin a lone voter are taken for snapshots (open)](A82-rejoining-a-lone-voter.md)
+- [A82: Machines that were only away are taken for lost disks (partly open)](A82-rejoining-a-lone-voter.md)
 - [A65: A removed machine that booted again fought the one that had its name](A65-namesake.md)
 - [A66: a restore did not end beside a move that waits](A66-restore-beside-a-waiting-move.md)
 - [A69: After a minute, a client that waited for every reply was refused its writes with ids](A69-batches-in-lockstep.md)

@@ -7,7 +7,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 )
@@ -232,7 +231,6 @@ func TestALoneVoterThatTheStrongLogHasForgottenIsJoinedAtTheHeal(t *testing.T) {
 // The register names the two as soon as one asks to join the lone voter. Their other shard has lost its third machine's proof too.
 func TestMachinesThatRejoinALoneVoterAreNotTakenForSnapshotsByTheirOtherShards(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A82", "it waits for the earlier disks of")
 	stageWith(t, 1, sized(5, 5), func(s scene) {
 		s.Sleep(4 * time.Second)
 		machines := s.in(us)

@@ -147,12 +147,15 @@ func (p Poll) Exposes(machine topology.NodeID) bool {
 	return len(lost) > p.Slots/2 && slices.ContainsFunc(lost, func(m *Member) bool { return m.Machine == machine && !m.isEmpty() })
 }
 
-// isRejoiningLoneVoter reports whether a member was left out by the last of its in-sync set, which is here with proof and is still
-// in every quorum. The register names such a member as soon as it asks to join, before its disk has the unclean recovery.
+// isRejoiningLoneVoter reports whether a member was left out by a lone voter, which is here with proof and is still in every quorum.
+// The register names such a member as soon as any asks to join, before its disk has the unclean recovery.
+// One that has taken a vote in a later life than its own log knows of has gone back, and so has one whose memento says so.
 func (p Poll) isRejoiningLoneVoter(m *Member) bool {
-	return slices.ContainsFunc(p.Members, func(last *Member) bool {
-		wasInSync := VoterOn(m.History.InSync.Members, last.Machine) != 0
-		return wasInSync && last.Present && last.History.succeeds(m.History) && p.mayGoAlone(last) && p.inEveryQuorum(last, p.Members)
+	return (m.Disk != Behind || m.overruled) && slices.ContainsFunc(p.Members, func(last *Member) bool {
+		leftOut := last.History.succeeds(m.History) && last.Logged.Vacancy() == m.Machine
+		life := VoterOn(last.History.Lives, m.Machine)
+		votedSince := life != 0 && life != VoterOn(m.History.Lives, m.Machine)
+		return last.Present && leftOut && !votedSince && p.mayGoAlone(last) && p.inEveryQuorum(last, p.Members)
 	})
 }
 

@@ -112,3 +112,27 @@ func TestChecksAndHoldingsAreReadAsTheyWereWritten(t *testing.T) {
 		}
 	}
 }
+
+// The first went on alone, and has let the second join. The third's slot is vacant, and the register names all three.
+func TestOnlyAMachineThatALoneVoterLeftOutIsExcusedForMissingItsRecovery(t *testing.T) {
+	for name, example := range map[string]struct {
+		change  func(lone, third *Member)
+		exposed bool
+	}{
+		"it was left out":             {func(_, _ *Member) {}, false},
+		"the lone voter has rebooted": {func(lone, _ *Member) { lone.Disk = Unproven }, true},
+		"its slot has been filled":    {func(lone, _ *Member) { lone.Logged = full }, true},
+		"it has voted since":          {func(lone, _ *Member) { lone.History.Lives = []uint64{NewID(2, 1<<20)} }, true},
+		"its memento says it is old":  {func(_, third *Member) { third.Disk = Behind }, true},
+	} {
+		poll := pollOf("proven witness later, rebooted witness red, rebooted witness red")
+		lone := poll.Members[0]
+		lone.History.UncleanTerms = []uint64{7, 3}
+		lone.Logged = Voters{Incoming: append(oldVoters(0, 1), AllowingLoneVoter(VacantID(2, 0)))}
+		poll.Register = Register{UncleanTerms: lone.History.UncleanTerms, Promisers: oldVoters(0), Hosts: lone.History.Hosts}
+		example.change(lone, poll.Members[2])
+		if poll.Exposes(1) != example.exposed || poll.Exposes(2) != example.exposed {
+			t.Errorf("%s: exposes the second: %v, and the third: %v", name, poll.Exposes(1), poll.Exposes(2))
+		}
+	}
+}
