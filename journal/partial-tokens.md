@@ -41,3 +41,4 @@ The cut must include all that the client has seen here, and her token no longer 
 
 A shard that has had no leader for longer than a failover is left out of the survey, or one stopped shard would end `PARTIAL` for all keys. That rests on time: news of the frontier that it
 last used must have reached the asking node within those 750 ms, while the other shards were answering that node. The same goes for a shard of which all holders but one have been silent for twice as long.
+Either counts only if nobody hears the silent holders, and the keys of such a shard are refused ([V41](bugs/V41-partial-beside-a-stopped-shard.md)).

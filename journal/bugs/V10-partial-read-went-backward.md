@@ -13,7 +13,7 @@ One survey serves every call that came before it began. [The decision](../partia
 The minute and the 2 s after a hang-up were applied only in the backend. The survey now has both, and the backend gets only what is left.
 
 **It also ended `PARTIAL` for every key while one shard was stopped.** The survey did without a shard only if that had no leader, and a survivor that had led goes on being named so.
-That is open, as [V41](V41-partial-beside-a-stopped-shard.md).
+That was [V41](V41-partial-beside-a-stopped-shard.md).
 
 **Cost.** A request that leaves something out waits for a round trip in its region, and needs two replicas of each working shard. Others are untouched. A shard whose replica runs the previous release answers the survey with less, so the fix is whole once all nodes have this one.
 

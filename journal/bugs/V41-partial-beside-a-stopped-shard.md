@@ -1,4 +1,4 @@
-# V41: one stopped shard gets `PARTIAL` requests refused (open)
+# V41: one stopped shard got `PARTIAL` requests refused
 
 **Found by** an independent test of [V10](V10-partial-read-went-backward.md)'s fix, which caused it. That fix asks every shard what it has shown, and does without one only if that has no leader.
 A survivor that had led goes on being named so, and every survey then fails.
@@ -6,6 +6,22 @@ A survivor that had led goes on being named so, and every survey then fails.
 **What failed.** [A fix](V41-silence-for-a-stopped-shard.patch) took a shard for stopped if all but one of its holders had been silent for 1.5 s. A second independent test split a region of five into two and three machines.
 On the small side, `PARTIAL` reads then went backward for 14 keys of 14. Silence does not show that a shard has stopped, so the fix was undone: a refusal is better than a wrong answer.
 
-**What to try.** Believe the silence only at a node that hears most of its region.
+**The same mistake was there already.** A shard with no leader in hearing was taken for stopped on the small side of a split, while it worked on the other. The simulator showed that in four runs of four.
+Two tries on real processes got only `BEHIND` there, and no wrong answer.
 
-**Test.** `TestASurveyFindsThatAShardHasStoppedThoughItsLeaderLives`.
+We had meant to believe the silence at a node that hears most of its region. That is not enough: a shard's two other holders can be on the small side, and work there.
+
+**Fix.** Three rules replace the one.
+
+1. A call that a survey has cut is refused if the shard of any of its keys did not answer. So no key reads backward, whatever was wrongly taken for stopped.
+2. A shard counts as stopped only if the node is not isolated, and nobody whom it hears, in any region, is linked with a silent holder (`node/survey.go`).
+3. A holder that has heard neither of the others for 1.5 s says so to a survey at once, unless it is a lone voter. Only it knows that, so a lone voter that is slow is not passed over.
+
+**What still rests on time.** Two holders that are cut off from every node that the asker hears look dead. If they still hear the region that is away, they may show more of it than the rest of their region does.
+A client who has read that there can then be given, on another shard, a past that lacks it. That was so before, for a shard with no leader.
+
+**Cost.** The last replica of a stopped shard no longer answers such a call. Nothing is stored or sent in a new form.
+
+**Result.** On 15 processes, with `ap` cut off and two of a shard's machines dead in `us`, 5 of 24 `PARTIAL` reads were served before. Now 18 are, and the other six are of the stopped shards.
+
+**Tests.** `TestASurveyFindsThatAShardHasStoppedThoughItsLeaderLives`, `TestASurveyTakesNoShardForStoppedThatWorksBeyondASplit`, `TestASurveyHearsALoneVoter` and `TestAPartialCallIsRefusedOnAShardThatTheSurveyDidWithout`.

@@ -71,6 +71,10 @@ func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 		n.serveBlocking(request, done)
 		return
 	}
+	if request.IsSurvey() {
+		n.serveSurvey(request, done)
+		return
+	}
 	n.serveSince(n.Clock.Elapsed(), request, done)
 }
 
@@ -179,6 +183,10 @@ func (n *Node) mayReadAtOnce(held *replica.Replica, request *command.Request) bo
 
 // serveHere gives a call to this node's replica, or says why another must have it.
 func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *command.Error) {
+	if c.IsSurvey() && n.isLastHolder(shard) {
+		c.Fail(errLastHolder)
+		return nil
+	}
 	held := n.Replica(shard)
 	if held != nil && n.awaitsTime(c, held) {
 		return n.awaitTime(c, shard)

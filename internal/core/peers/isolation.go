@@ -1,12 +1,13 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// This file judges which nodes clients should be steered away from. It is only advice: safety does not depend on it.
+// This file judges which nodes clients should be steered away from. That is only advice, though a survey goes by it too (node/survey.go).
 
 // lostAfter outlasts an election, and the silence with which a lag of a second or two begins.
 const lostAfter = 3 * time.Second
@@ -75,11 +76,14 @@ func (p *knowledge) lostAbroadToo(ids []topology.NodeID, hears func(topology.Nod
 			continue
 		}
 		hearsAbroad = true
-		for _, id := range ids {
-			if p.all[witness].links.has(id) {
-				return false
-			}
+		if slices.ContainsFunc(ids, p.all[witness].links.has) {
+			return false
 		}
 	}
 	return hearsAbroad
+}
+
+// HeardOfBySomebody reports whether a node that this one hears, in any region, is linked with another.
+func (p *knowledge) HeardOfBySomebody(id topology.NodeID) bool {
+	return slices.ContainsFunc(p.neighbours, func(witness topology.NodeID) bool { return p.Alive(witness) && p.all[witness].links.has(id) })
 }

@@ -31,3 +31,6 @@ func (s *secondCopy) tick() {
 		s.uncleanTerm = s.regionalLog.UncleanTerms()[0]
 	}
 }
+
+// IsLoneVoter reports whether the shard goes on in this region with one machine.
+func (r *Replica) IsLoneVoter() bool { return r.regionalLog.Alone() }

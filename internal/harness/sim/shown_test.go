@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 )
@@ -36,7 +35,6 @@ func TestASurveyAtALaggardIncludesAllThatItsShardHasShown(t *testing.T) {
 
 func TestASurveyFindsThatAShardHasStoppedThoughItsLeaderLives(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "V41", "the survey gave")
 	stageWith(t, 6, sized(5, 6), func(s scene) {
 		dead, _ := s.stopShard(0)
 		s.Sleep(3 * time.Second)

@@ -41,6 +41,7 @@ const LongestPin = 10 * time.Second
 var ErrPinLost = Errorf(Overloaded, "a replica could not hold a key's past for this MGET; retry")
 
 // ErrShardStopped refuses a request whose shard has had no leader in the region for longer than a failover takes.
+// To a survey it also says that no holder seems to be working out of the node's hearing.
 var ErrShardStopped = Errorf(NoQuorum, "no replica of this key in the region can serve the request now; retry, or run tidemark status")
 
 // Survey returns a read whose response has a past that includes all that a key's shard had shown in the region

@@ -80,12 +80,12 @@ func (s *Server) setAside(c *call, tokens *partialTokens, part command.Past) {
 func (p *pipeline) startPartial(c *call) {
 	s, deadline := p.server, c.readAt+min(c.request.Timeout, command.LongestWait)
 	s.awaitReturn(c.partial, min(returnPatience, c.request.Timeout/2))
-	var shown hlc.Vector
+	var surveyed *survey
 	var failure *command.Error
 	unchecked := c.partial.claimed != hlc.Vector{}
 	incomplete := unchecked || c.partial.missing(s.config.Reach()) != hlc.Vector{}
 	if incomplete {
-		shown, failure = s.shownSince(c.readAt, deadline, p.input.Done())
+		surveyed, failure = s.surveySince(c.readAt, deadline, p.input.Done())
 	}
 	if p.stoppedSending() {
 		deadline = min(deadline, c.readAt+defaultTimeout)
@@ -104,11 +104,16 @@ func (p *pipeline) startPartial(c *call) {
 		p.mutex.Unlock()
 		return
 	}
+	if surveyed != nil && !surveyed.speaksFor(&c.request, s.config.Map()) {
+		p.mutex.Unlock()
+		c.done(command.Response{Error: command.ErrShardStopped})
+		return
+	}
 	c.request.Timeout = left
 	if unchecked {
-		s.vouch(c, shown)
+		s.vouch(c, surveyed.shown)
 	} else if incomplete {
-		s.cutDown(c, shown)
+		s.cutDown(c, surveyed.shown)
 	}
 	batch := c.appendTo(nil)
 	p.mutex.Unlock()

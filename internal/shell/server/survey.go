@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +34,8 @@ type survey struct {
 	ended   chan struct{}
 	beganAt time.Duration // on the server's clock
 	shown   hlc.Vector
+	// stopped lists the shards that it did without.
+	stopped []topology.ShardID
 	failed  bool
 }
 
@@ -47,9 +50,9 @@ func (v *survey) hasEnded() bool {
 
 func (v *survey) serves(since time.Duration) bool { return !v.failed && v.beganAt > since }
 
-// shownSince returns a past that includes all that the region had shown by a time on the server's clock.
+// surveySince returns a survey whose past includes all that the region had shown by a time on the server's clock.
 // A caller who has hung up keeps only the usual timeout, as in the backend.
-func (s *Server) shownSince(since, deadline time.Duration, hungUp <-chan struct{}) (hlc.Vector, *command.Error) {
+func (s *Server) surveySince(since, deadline time.Duration, hungUp <-chan struct{}) (*survey, *command.Error) {
 	timer := time.NewTimer(deadline - time.Since(s.started))
 	defer timer.Stop()
 	for {
@@ -58,15 +61,15 @@ func (s *Server) shownSince(since, deadline time.Duration, hungUp <-chan struct{
 		select {
 		case <-next.ended:
 			if next.serves(since) {
-				return next.shown, nil
+				return next, nil
 			}
 		case <-hungUp:
 			hungUp = nil
 			timer.Reset(min(deadline, since+defaultTimeout) - time.Since(s.started))
 		case <-timer.C:
-			return hlc.Vector{}, errUnsurveyed
+			return nil, errUnsurveyed
 		case <-s.ctx.Done():
-			return hlc.Vector{}, errUnsurveyed
+			return nil, errUnsurveyed
 		}
 	}
 }
@@ -91,23 +94,29 @@ func (s *Server) surveyFor(since, timeout time.Duration) *survey {
 		defer close(next.ended)
 		time.Sleep(startAt - time.Since(s.started))
 		next.beganAt = time.Since(s.started)
-		next.shown, next.failed = s.askShards(timeout)
+		next.failed = s.askShards(next, timeout)
 	})
 	return next
 }
 
 // askShards does without a shard that has stopped. That has shown nothing for longer than it takes news to spread,
 // and the answers of the others show that this node hears its region.
-func (s *Server) askShards(timeout time.Duration) (shown hlc.Vector, failed bool) {
+func (s *Server) askShards(into *survey, timeout time.Duration) (failed bool) {
 	layout, ticket := s.config.Map(), s.config.Backend.Ticket()
-	responses := make(chan command.Response, len(layout.Shards))
+	type answer struct {
+		command.Response
+		shard topology.ShardID
+	}
+	responses := make(chan answer, len(layout.Shards))
 	calls := make([]Call, len(layout.Shards))
 	for shard := range calls {
 		first, _ := layout.Slots(topology.ShardID(shard))
 		request := command.Survey(slot.Key(first))
 		request.Ticket = ticket
 		request.Timeout = timeout
-		calls[shard] = Call{Request: &request, owner: ownCall{}, Done: func(response command.Response) { responses <- response }}
+		calls[shard] = Call{Request: &request, owner: ownCall{}, Done: func(response command.Response) {
+			responses <- answer{response, topology.ShardID(shard)}
+		}}
 	}
 	s.config.Backend.Serve(calls)
 
@@ -115,12 +124,28 @@ func (s *Server) askShards(timeout time.Duration) (shown hlc.Vector, failed bool
 	for range calls {
 		select {
 		case response := <-responses:
-			shown = shown.Join(response.Past.Vector)
-			answered = answered || response.HasPast()
-			refused = refused || (!response.HasPast() && response.Error != command.ErrShardStopped)
+			into.shown = into.shown.Join(response.Past.Vector)
+			switch {
+			case response.HasPast():
+				answered = true
+			case response.Error == command.ErrShardStopped:
+				into.stopped = append(into.stopped, response.shard)
+			default:
+				refused = true
+			}
 		case <-s.ctx.Done():
-			return shown, true
+			return true
 		}
 	}
-	return shown, refused || !answered
+	return refused || !answered
+}
+
+// speaksFor reports whether the shards of all of a request's keys have answered. The last replica of one that seems
+// to have stopped may still serve a token that has been cut down, though the others have shown the key's later value.
+func (v *survey) speaksFor(request *command.Request, layout *topology.Map) bool {
+	keys := [][]byte{request.Key}
+	if request.Several {
+		keys = request.Arguments
+	}
+	return !slices.ContainsFunc(keys, func(key []byte) bool { return slices.Contains(v.stopped, layout.ShardOf(key)) })
 }
