@@ -32,3 +32,23 @@ These were reasoned, and none was built.
 | [F5v](leases.md#what-users-will-notice), a limiter's first deadline | Let a write that continues a key go with that key's deadline, even one that had passed. | A hit on a limiter and an item added to a cart in a cut are the same write to the store, and the second would be lost. Stands. |
 | [K18](bugs/K18-clones-replace-a-region.md), clones with copied disks | Give each start a random number, which the other regions remember. | A real reboot draws a new one too, and the old hosts return behind a cut, where nobody remembers. Stands. |
 | [F10](bugs/F10-surviving-copy-deleted.md), all nine disks empty | The shard's own machines cannot tell this from a new cluster. | The other machines can. Refuted, and [mended](lost-disks.md#all-nine-disks). |
+
+## A further reading
+
+A reading of the promises disputed several of these, and gave a design for each. Another model then tried to refute the arguments again. None of the designs below was built, unless the row says so.
+
+| entry | the attack | outcome |
+| --- | --- | --- |
+| [K15](bugs/K15-reservations-in-doubt.md) | Send each change of a reservation with its count. | **Refuted.** The first reading answered another case, in which the whole write is lost. Here the count survives, so its rows could. The bound of 32 notes is there for speed, and the attempt to lift it failed. It is an open bug again. |
+| [K18](bugs/K18-clones-replace-a-region.md) | Put the region's last unclean recovery in the token. | Refuted for tokens, and [mended](holes.md) another way. It stands for a request with none: the first hosts see a restart in a cut, and must serve, and the clones see a power cut, and must recover. |
+| [W30](bugs/W30-time-that-no-clock-counts.md) | Hear from another machine after each read has come. | A neighbour's word would mend the suspension of one machine, and not of a region's. Either way every read would wait, and the manual promises that later ones do not. It stands for any store that keeps that promise. |
+| [F4r](bugs/F4r-restart-on-fast-clocks.md) | Count an unproven outage as nothing, so that keys are late and never early. | When every machine has rebooted, no proof ever comes. Every key would be late by every power cut with all clocks right, and a region in a cut [could take no write](unwitnessed-outage.md#the-third-form). Stands. |
+| F4r | Hide such keys, and destroy them only once the time is confirmed. | A hidden lock is granted again, so it has ended early all the same. Stands. |
+| F4r, clocks that are behind | Refuse the writes that may be stamped too early. | Refuted wherever some clock or disk shows the error, and [mended](bugs/D3a-one-slow-clock.md). It stands if all of them agree. |
+| [K5](bugs/K5-struck-regions-strong-writes.md) | Return the writes to keys that no strong request has touched since. | It stands for a key that has been asked about, which now has a test. It is **refuted** for the rest, and its only test had asked nothing: that is [K5a](bugs/K5a-untouched-strong-writes.md). Nor need `compare` leave out writes that were received and not shown. |
+| [F10](holes.md#what-stays), no token | Wait for an operator after every reboot of a majority. | It loses nothing, but a region would no longer recover from a power cut by itself (P35). Stands. |
+| F10, some shards' snapshots, or a joined token | Have the token name its earliest write that no second region has yet confirmed. | A power cut that lost nothing leaves the same token. Only a figure for each shard tells them apart, and a token has no room for that. Stands. |
+| [N2](bugs/N2-snapshots-forget-a-machine.md) | The added machine knows the others, and can tell them. | It may be slow to start. Until it speaks, the others' disks and configuration are those of a cluster that never had it, and that one must recover. Stands. |
+| [L2c](bugs/L2c-harmed-twice.md) | The receipt shows that the log lacks its end, so count the disk as damaged. | There is no need, since Pebble no longer has the logs. A run on real processes lost nothing. The exception is gone from the assumptions. |
+
+A token of a write whose disks were destroyed is served with the older value only after `strike --accept-loss`, as P39 says. The region waits for that word, and no other gives up the disks.

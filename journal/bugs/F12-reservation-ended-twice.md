@@ -18,7 +18,14 @@ later than its image of the rows, so it looks only at tallies from before the lo
 since each region asks for the same drop. So one history is not covered, by reasoning: a key with a held reservation is deleted, dropped and
 made again at a weaker level, the end of that reservation is its first strong write and is lost, and another weaker `SET` follows.
 
+**A second fix.** The simulator showed that history, with a stock of 22 for 20, but only if the end had left no [note](K15-reservations-in-doubt.md). From version 6, a count that the agreed state lacks is doubted too if it is live,
+and its strong tally is from before the recovery. A dropped deletion that is offered again is not live, so it leaves no mark.
+
+**What stays.** If that key is then deleted and collected once more, with no strong request in between, no trace of the end is left anywhere.
+To doubt every older reservation of a key that has no agreed count would mend that. But the first offer fills the count in, so each new key would need a mark, for good. That was not built.
+
 **Cost.** A backup reads one more cell for each key with reservations, once the log has had a recovery in doubt. After one, a reservation whose key is
 deleted and at once made again can be put in doubt needlessly.
 
 **Tests.** `TestALostEndIsFoundThoughAWeakerWriteHasResetItsTrace` and `TestABackupDoubtsAReservationWhoseEndWasLost`.
+For the second fix it is `TestALostEndIsFoundThoughItsKeyHadBeenDeletedAndMadeAgain`, with the mutant `reserve-doubt-remade`. `TestALostEndIsFoundThoughItsKeyIsThenDeletedAndMadeOnceMore` is expected to fail.

@@ -32,7 +32,8 @@ the rounding adds up to 0.4% of how far a paging follower is behind, and in abou
 A cursor has 64 characters in place of 62, and a restored thread's row about 16 more bytes. A follower that a restore has overtaken reads the restored entries' rows again after each page.
 `COUNT` does not stop among entries that were added during a restore. While a gap is open and the strong log is out of reach, `XFOLLOW` of a key that was written since can get `NOQUORUM`, even as an eventual read.
 
-**What is left.** An entry whose removal was lost is given only once the loss is known: when its region has recovered, or is struck. A cursor from version 3 does not say which removals it has passed, so it is protected only from its next call at version 4.
+**What is left.** An entry whose removal was lost is given only once the loss is known: when its region has recovered, or is struck. Until then no region gives it to that cursor, and afterwards the cursor gets `LOSTPLACE`, and the whole stream in order.
+So no cursor gets it after a later entry (`TestAFollowerGetsNoEntryAfterALaterOneWhileItsRemovalIsBeingLost`). A cursor from version 3 does not say which removals it has passed, so it is protected only from its next call at version 4.
 
 **Tests.** `sim/followers_loss_test.go` and `evaluate/follow_loss_test.go` have one for each row, with the mutants `follow-…`, and `TestARecoveryThatLosesNothingRepeatsNoEntry` guards the other side.
 `TestAFollowerGetsTheEntriesThatAreStampedBehindALostOne`, and `TestACursorStartsAgainOnceAfterALoss` in place of `TestACursorGoesBackOnceToTheStartOfALaterEpoch`, now demand the whole stream again, once. So does `TestTheProgramRestoresIntoALargerCluster`, of the old cluster's cursor.

@@ -1,6 +1,6 @@
 # K15: Reservations stay in doubt after two regions lose their disks
 
-What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
+**Open in part.** It was an assumption, until [a further reading](../assumptions.md#a-further-reading) refuted that.
 
 **Found by** the developer of [reservations](../reservations.md), and shown by an independent test on real processes. Its part about clocks is mended in [F4](F4-lifetimes-ended-early.md).
 

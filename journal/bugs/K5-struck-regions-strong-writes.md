@@ -23,4 +23,4 @@ Whichever value is then served, an acknowledged write is undone. A strong read i
   One mark for the whole shard would be cheap, but helps only a shop that has stayed closed.
 - Spare a lost write that [one in the third region has followed](K89-strong-write-without-its-cause.md).
 
-**Test.** `TestAStrongWriteThatOnlyAStruckRegionHasReturnsWithIt` is marked as a known bug.
+**Test.** `TestAStrongWriteThatOnlyAStruckRegionHasOutlastsOneThatMissedIt` is marked as a limit. A key that nobody has asked about is [K5a](K5a-untouched-strong-writes.md).

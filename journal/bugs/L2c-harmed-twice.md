@@ -23,3 +23,6 @@ Those two take a power cut or a harmed receipt as well. The store has then gone 
 The mutants are `flipped-end`, `stranded-record` and `stranded-without-receipt`.
 
 **Cost.** A start after a kill reads the newest logs once more. A copy of a running folder counts as damaged if the node's writes overtook the copier within a reused log.
+
+**Since the logs left Pebble,** it has only state, which a node builds again from its logs. So the end of its newest log holds no write's only copy.
+On real processes, a region took 1,126 writes in a cut and lost power, and the newest such log on each of its three disks was cut to 30 bytes. It recovered by itself with every write (one run).

@@ -19,7 +19,8 @@ Restarting when a new peer's wall clock is far ahead was rejected: one machine t
 So was dropping every attempt whenever a new process is met, which would fail writes all over the cluster at each restart.
 
 **What is left,** by reasoning only. The last two rules count from when the core reads a request, so they rely on a machine that wakes reading its sockets before it has made new connections to its peers and had an answer.
-Each restart of a witness forgets up to ten seconds, so peers that all restarted every few seconds for the whole 20 minutes would not count them.
+A restart of a witness forgot up to ten seconds, which [K19](K19-late-attempts.md) cut to one. Peers that all restarted every 1.1, 1.4, 1.7, 2 and 2.4 s were then tried in the simulator, and no write ran twice.
+`TestAMemberThatWasSuspendedWhileItsPeersRestartedEveryMomentDoesNotRepeatAWrite` keeps one of those runs.
 
 **Tests.** The six with `WasSuspended` in their names, in `internal/harness/sim/latewrite_test.go`. The mutants are `hearsay`, `saved-reckonings`, `new-process` and `never-heard`.
 

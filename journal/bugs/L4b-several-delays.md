@@ -9,7 +9,8 @@
 **Fix.** Only the first wait, which no node can measure, keeps the two minutes. Once a node has started a request, it is dropped after 15 s in any one place (`peers.LongestStep`):
 past its deadline, in an outbox, in a frame, or in a leader's inbox. There are seven such places, and `node.LongestAttempt` adds them all up. Ids are kept for 20 minutes, and a test holds the two together.
 
-**What is left,** by reasoning. A command of over 2 MiB that has begun to go in pieces was not dropped, which is [L4f](L4f-between-two-pieces.md). A process that stands still again and again while it waits on a socket is counted once.
+**What is left,** by reasoning. A command of over 2 MiB that has begun to go in pieces was not dropped, which is [L4f](L4f-between-two-pieces.md). A process that stood still again and again while it waited on a socket was counted once.
+[K19](K19-late-attempts.md) has mended that: input is as old as the last poll before it, however many stalls lie between.
 
 **Tests.** `TestALastRepeatThatMeetsSeveralDelaysIsNotApplied`, `TestARepeatThatALeaderHeldThroughAPauseIsNotApplied` and `TestAMessageThatWaitedInAProcessThatStoodStillIsNotSent`.
 The mutants are `late-frame`, `late-submission`, `late-inbox` and `late-outbox`. `TestOnceLastsFifteenMinutes` now waits 45 minutes in all for an id to be forgotten, not 41.

@@ -12,3 +12,5 @@ To ask for `--powered-off` in every strike of lost disks was rejected: it would 
 **Cost.** 16 bytes for each of a log's last 16 stops. Requests with no such token still get the old data in that cut.
 
 **Test.** `TestHostsThatTookOverInACutAnswerNoLaterToken`, with the mutant `hole-stop`.
+
+**What stays.** `TestHostsThatTookOverInACutShowNoOldValue` is expected to fail. The second hosts see just what they would after a restart in a cut, when they must serve. Only their successors can act, by the rejected demand above.

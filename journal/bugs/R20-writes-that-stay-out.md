@@ -22,12 +22,14 @@ On real processes all 24 writes came back, with each machine off for a moment, a
 
 **Cost.** While one such disk stays out, the region's logs have two members, so a further fault stops them until an operator acts. An answer has up to two more bytes.
 
+**Fix, of the second.** Each region keeps a [trace](../traces.md) of the ids that were used within a window of the hole. So for a week a redo can tell whether an increment was repeated.
+
 **What stays.**
 
 - A strike beside a later disk gives the writes up. To bring them back there, the returning member would have to send its stream and keys into the later log, and every shard would have to begin its redo together. That was not built.
 - A member with no leader knows of the hole only from its checkpoint. So a disk that returns in a power cut, within about 10 s of the first recovery, can still be taken in.
-- To keep the ids of that one window for longer would mend the second kind. But every power cut opens a hole, which stays open, so each would keep 20 minutes of ids for good. That was not built.
-- The third has the cause of [R21](R21-lost-set-returns-over-a-del.md). To revive the key regardless would undo a logout.
+- The second kind stays out after a week, or if the shard had no room for the traces.
+- The third could be traced too. But a `DEL` of a key that has already gone writes nothing, so a session that was revoked after it had expired would come back. That is the worse error, so it was not built.
 
-**Tests.** `sim/redo_one_by_one_test.go`, and the mutants that start with `owed-`.
-`TestWritesComeBackWithDisksThatReturnBesideALaterOne`, `TestAnIncrementWithAnIDComesBackAfterItsWindow` and `TestAnExtensionThatComesBackRevivesItsKey` are expected to fail.
+**Tests.** `sim/redo_one_by_one_test.go` and `sim/redo_traces_test.go`, and the mutants that start with `owed-` and `trace-`.
+`TestWritesComeBackWithDisksThatReturnBesideALaterOne`, `TestAnIncrementWithAnIDComesBackAfterWeeks` and `TestAnExtensionThatComesBackRevivesItsKey` are expected to fail.

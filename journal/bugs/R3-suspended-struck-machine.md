@@ -19,3 +19,6 @@ The era is in the top byte of each of the token's three times, so the token is n
 **Cost.** One round trip for each replica after a strike or a restart. Two strikes within about a minute share an era. A token from a replica that has not yet been shown the era lacks it, so only the lease guards that.
 
 **Tests.** `TestAStruckMachineThatWasSuspendedWithItsClocksAnswersNoLaterToken`, with the mutant `era`, and `TestAnEraSurvivesInATokenOfTheUsualLength`.
+
+**What stays.** `TestAStruckMachineThatWasSuspendedJustAfterAnotherStrikeAnswersNoLaterToken` shows two strikes in one era, and is expected to fail.
+To make each era later than the last that its shard knows of would mend that script. But the struck machine may have been shown a later one by another shard, so it was not built.

@@ -222,6 +222,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [L33: A lost strong write from a fast clock came back with a struck region, and undid a later one](L33-lost-write-from-a-fast-clock.md)
 - [L34: A lost strong write that returns is not ordered before the strong writes since](L34-lost-write-out-of-order.md)
 - [K5: A struck region that returns gives up its lone strong writes (open)](K5-struck-regions-strong-writes.md)
+- [K5a: A struck region gives up strong writes that nobody has asked about (open)](K5a-untouched-strong-writes.md)
 - [C1: one `DEL` stopped a region's stream for good](C1-too-large-for-the-stream.md)
 - [C1a: other regions showed part of a large publication](C1a-publication-in-part.md)
 - [C1b: a snapshot with a large record never got through](C1b-snapshot-of-a-large-record.md)

@@ -1,6 +1,7 @@
 package agreed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/cell"
@@ -90,7 +91,14 @@ func (m *Machine) doubtReservations(record *table.Record, cells cell.Delta) {
 		if part.Name != "" || m.version < version.Fourth {
 			continue
 		}
-		if through := doubtedThrough(m.doubtedAt, record.Cell(""), part.Cell, hlc.Never); through > 0 {
+		held, begunBefore := record.Cell(""), hlc.Never
+		if held.IsZero() { // so that no count which is deleted and made again since the loss leaves a mark
+			begunBefore = cmp.Or(m.epoch, hlc.Never)
+		}
+		if held.IsZero() && m.version < version.Sixth {
+			continue
+		}
+		if through := doubtedThrough(m.doubtedAt, held, part.Cell, begunBefore); through > 0 {
 			m.book.WidenDoubt(cells.Key, through)
 		}
 	}
@@ -99,10 +107,10 @@ func (m *Machine) doubtReservations(record *table.Record, cells cell.Delta) {
 // doubtedThrough returns the stamp up to which a key's rows are in doubt, or zero, given its count here and in a region.
 //
 // Unlike HasLost it takes no account of the floor, since a SET or DEL resets the increment that is the only trace of a
-// row's end. A count that is not here at all is left out: every region offers again the tombstone that one has had dropped.
+// row's end. The tombstone of a count that is not here at all is left out: every region offers again one that has been dropped.
 func doubtedThrough(doubtedAt hlc.Timestamp, held, offered cell.Cell, begunBefore hlc.Timestamp) hlc.Timestamp {
 	lost := offered.LastStrongIncrementBeyond(held, begunBefore)
-	if lost == 0 || held.IsZero() {
+	if lost == 0 || held.IsZero() && !offered.Live() {
 		return 0
 	}
 	return min(doubtedAt, lost-1)

@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/directory"
 	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -106,6 +107,7 @@ type Limits struct {
 	CrowdPerSecond     int           // those for one lane's, from which each round's writes also wait to share a sync
 	CheckpointInterval time.Duration // how often applied state is written out
 	OnceWindow         time.Duration // the least time for which a ONCE id is remembered
+	TraceLife          time.Duration // the least time for which a region keeps what a redo may need
 	DeadAfter          time.Duration // the silence after which a node's replicas are rebuilt elsewhere
 	SpreadLeaders      bool          // even where topology.Map.SharesLeader, so that three nodes meet what larger regions do
 	TombstoneGrace     time.Duration // extra time for which a deletion is kept once every region has it
@@ -134,6 +136,7 @@ func DefaultLimits() Limits {
 		CrowdPerSecond:     35000,
 		CheckpointInterval: 10 * time.Second,
 		OnceWindow:         20 * time.Minute, // the 15 that are promised, and LongestAttempt for a last repeat
+		TraceLife:          regional.UsualTraceLife,
 		DeadAfter:          10 * time.Minute,
 		TombstoneGrace:     5 * time.Second,
 		ArchiveBytes:       1 << 30,

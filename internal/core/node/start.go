@@ -128,7 +128,7 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		},
 		Cluster: own.Map, Frontier: frontier.New(own.Map, others, own.Clock), Cache: n.newCache(random),
 		SpanWrites: limits.SpanWrites, LeapWrites: limits.LeapWrites, SpanBytes: limits.SpanBytes,
-		BacklogBytes: limits.BacklogBytes, OnceWindow: limits.OnceWindow, TombstoneGrace: limits.TombstoneGrace,
+		BacklogBytes: limits.BacklogBytes, OnceWindow: limits.OnceWindow, TraceLife: limits.TraceLife, TombstoneGrace: limits.TombstoneGrace,
 		SpreadLeaders: limits.SpreadLeaders,
 		CheckWrite:    config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}

@@ -141,6 +141,7 @@ func (d *data) collect(place, horizon, gcClock hlc.Timestamp) {
 	d.horizon = max(d.horizon, horizon)
 	d.gcClock = max(d.gcClock, gcClock)
 	d.touchDeleted(place)
+	tracedSince := d.tracedSince()
 	d.Deletions(func(deletion Deletion) bool {
 		if deletion.Place > place || d.effort.Spent() { // a later round takes the rest
 			place = min(place, deletion.Place-1)
@@ -149,6 +150,7 @@ func (d *data) collect(place, horizon, gcClock hlc.Timestamp) {
 		if len(deletion.Delta.Parts) > 0 {
 			record := d.table.Record(deletion.Delta.Key)
 			record.Drop(deletion.Delta.Parts...)
+			d.traceValues(deletion.Delta, tracedSince)
 			d.effort.Add(record)
 		}
 		return true

@@ -91,6 +91,11 @@ func (d *data) file(into *once.Ledger, key, scopedID []byte, f filed) {
 	w.Uint(uint64((f.until+time.Second-1)/time.Second)*hlc.Regions + uint64(f.via))
 	w.Raw(f.reply)
 	into.Remember(key, scopedID, w.Bytes)
+	if into == d.ledger {
+		d.traceID(d.tableNumber, key, scopedID, f.stamp)
+	} else {
+		d.traceID(d.lastTable, key, scopedID, f.stamp)
+	}
 }
 
 // scoped returns the name of one region's id in a ledger, which is valid until the next call.

@@ -16,14 +16,15 @@ type header struct {
 	streamsHeader
 	repairHeader
 	spansHeader
-	feed feedHeader
+	feed   feedHeader
+	traces tracesHeader
 }
 
 // header returns the present one, with what the tables leave to their owner to save.
 func (m *Machine) header() *header {
 	h := &header{
 		m.version, m.data.dataHeader, m.streams.streamsHeader, m.repair.repairHeader, m.spans.spansHeader,
-		m.data.feed.feedHeader,
+		m.data.feed.feedHeader, m.data.traces.tracesHeader,
 	}
 	h.collected = m.data.table.Collected
 	if m.repair.Stages() {
@@ -86,6 +87,10 @@ func (h *header) encode(w *wire.Writer) {
 	}
 	if h.version >= version.Sixth {
 		h.stops.Encode(w)
+		w.Uint(h.traces.period)
+		w.Uint(h.traces.latest)
+		w.Uint(h.traces.values)
+		w.Uint(h.traces.ids)
 	}
 }
 
@@ -121,6 +126,7 @@ func (h *header) decode(r *wire.Reader) {
 	}
 	if h.version >= version.Sixth {
 		h.stops = DecodeSilences(r)
+		h.traces = tracesHeader{r.Uint(), r.Uint(), r.Uint(), r.Uint()}
 	}
 }
 

@@ -105,6 +105,7 @@ type holeIndex struct {
 
 	era      command.Era
 	holes    *Holes
+	owed     Holes // those of the lineages alone
 	silences [hlc.Regions]Silences
 	redos    [hlc.Regions]Silence // not silent: the latest run of epochs in which writes were redone
 }
@@ -125,6 +126,7 @@ func (r *repair) indexOfHoles() *holeIndex {
 			}
 		}
 	}
+	index.owed = *index.holes
 	index.silences[r.region] = joinSilences(index.silences[r.region], r.stops)
 	index.holes[r.region] = joinSilences(index.holes[r.region], r.stops)
 	return index

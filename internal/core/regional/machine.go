@@ -77,10 +77,11 @@ var (
 // New returns the machine of one of region's replicas. Restore gives it a state.
 func New(region hlc.Region, cache *table.Cache, onceWindow time.Duration) *Machine {
 	m := &Machine{region: region}
-	m.data = data{region: region, cache: cache, onceWindow: onceWindow, logVersion: &m.version}
+	m.data = data{TraceLife: UsualTraceLife, region: region, cache: cache, onceWindow: onceWindow, logVersion: &m.version}
 	m.streams = streams{region: region, into: &m.data, logVersion: &m.version}
 	m.repair = repair{region: region, data: &m.data, streams: &m.streams}
 	m.spans = spans{region: region, data: &m.data, streams: &m.streams}
+	m.data.traces.owed = func() *Holes { return &m.repair.indexOfHoles().owed }
 	return m
 }
 
@@ -112,6 +113,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	m.version = h.version
 	m.data.open(space, h.dataHeader)
 	m.data.openFeed(h.feed)
+	m.data.traces.open(h.traces)
 	m.streams.open(space, h.streamsHeader)
 	m.repair.open(h.repairHeader)
 	m.spans.open(h.spansHeader)
@@ -157,6 +159,7 @@ func (m *Machine) Waits() int { return m.data.table.Waits() + m.data.ledger.Wait
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int {
 	unsaved := m.data.table.Unsaved() + m.data.ledger.Unsaved() + m.data.feed.unsaved() + m.spans.unsaved()
+	unsaved += len(m.data.traces.unsaved) * traceBytes
 	if m.repair.Stages() { // a page of a few bytes can bring much of a stream with it
 		unsaved += m.repair.staged.Unsaved() + m.repair.stagedLedger.Unsaved()
 	}

@@ -130,6 +130,7 @@ func (r *repair) NeedsTable() bool {
 // advance closes local time up to clock and reveals what frontier admits, as far as any repair allows.
 func (r *repair) advance(clock hlc.Timestamp, frontier hlc.Vector) {
 	r.streams.raiseClock(clock)
+	r.data.ageTraces(r.streams.clock)
 	if !r.Reconciling() {
 		r.streams.closeOwn()
 	}

@@ -296,6 +296,8 @@ func (r *repair) applyCopyRows(id uint64, rows, next []byte, logVersion version.
 	transfer.EachRow(rows, func(name, row []byte) {
 		switch {
 		case full || bytes.Compare(name, r.copy.next) < 0:
+		case name[0] == traceRows:
+			r.data.importTrace(number, name, row)
 		case name[0] == ledgerRows:
 			r.importReceipt(name[1:], row, true)
 		case r.data.effort.Spent(): // the page is sent again, and taken up from here

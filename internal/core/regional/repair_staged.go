@@ -183,6 +183,8 @@ func (r *repair) applyCopyOwnRows(id uint64, rows, next []byte) Outcome {
 	transfer.EachRow(rows, func(name, row []byte) {
 		switch {
 		case full || bytes.Compare(name, s.ownNext) < 0:
+		case name[0] == traceRows:
+			r.data.importTrace(r.data.lastTable, name, row)
 		case name[0] == ledgerRows:
 			if f, _ := decodeFiled(row); f.until > r.data.aged { // file wrote it
 				key, scopedID := once.SplitName(name[1:])

@@ -5,6 +5,7 @@
 package replay
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash"
@@ -28,6 +29,7 @@ type Log struct {
 	Strong     bool
 	Region     hlc.Region
 	OnceWindow time.Duration
+	TraceLife  time.Duration // zero before version 6
 	DigestKey  keyed.Key
 	Entries    []byte // each as in raftlog.EncodeEntry
 	Effects    Effects
@@ -78,6 +80,7 @@ func (l *Log) newMachine() *machine {
 		return m
 	}
 	weak := regional.New(l.Region, cache, l.OnceWindow)
+	weak.TraceLife = cmp.Or(l.TraceLife, weak.TraceLife)
 	m.stateMachine = weak
 	m.outcome = func() (string, []byte) {
 		o := weak.Outcome()

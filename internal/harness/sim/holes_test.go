@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -120,45 +121,60 @@ func TestAnOutageThatLostNothingGetsNoTokenRefused(t *testing.T) {
 // The second hosts take over in a cut, so the register never hears of them.
 func TestHostsThatTookOverInACutAnswerNoLaterToken(t *testing.T) {
 	stageWith(t, 2, withShards(2, 3), func(s scene) {
-		shopper := s.visit(us)
-		shopper.gets(causal, "SET k old", "OK")
-		s.Sleep(4 * time.Second)
-		heal := s.isolate(s.in(us)...)
-		var toFirst, toSecond []func()
-		for _, machine := range s.in(us) {
-			machine.Kill()
-			toFirst = append(toFirst, machine.Shelve())
-			machine.Start()
-			s.Sleep(5 * time.Second)
-		}
-		for index, machine := range s.in(us) {
-			machine.Kill()
-			toSecond = append(toSecond, machine.Shelve())
-			toFirst[index]()
-		}
-		heal()
-		s.restartOn(us, emptyDisks)
-		s.awaitHealthy("stuck: a node does not become ready")
-		shopper.gets(causal, "SET k new", "OK")
-		s.Sleep(time.Second)
-		s.keepsLostDisks = true
-		heal = s.isolate(s.in(us)...)
-		for index, machine := range s.in(us) {
-			machine.Kill()
-			toSecond[index]()
-		}
-		for range 2 { // another restart must not make them forget
-			restart(s.in(us)...)
-			s.Sleep(15 * time.Second)
+		s.forgottenHostsStartInACut(func(shopper *visitor) {
 			s.visit(us).gets(causal, "GET k", "old")
 			shopper.isMissingAWrite(causal, "GET k")
-		}
-		for index, machine := range s.in(us) {
-			machine.Kill()
-			toFirst[index]()
-		}
-		s.keepsLostDisks = false
-		s.restartOn(us, emptyDisks)
-		heal()
+		})
 	})
+}
+
+func TestHostsThatTookOverInACutShowNoOldValue(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "N11", `GET k gave "old"`)
+	stageWith(t, 1, withShards(2, 3), func(s scene) {
+		s.forgottenHostsStartInACut(func(*visitor) { s.visit(us).gets(causal, "GET k", "new", "NOQUORUM") })
+	})
+}
+
+// forgottenHostsStartInACut gives read the visitor who has written since those hosts last ran.
+func (s scene) forgottenHostsStartInACut(read func(shopper *visitor)) {
+	shopper := s.visit(us)
+	shopper.gets(causal, "SET k old", "OK")
+	s.Sleep(4 * time.Second)
+	heal := s.isolate(s.in(us)...)
+	var toFirst, toSecond []func()
+	for _, machine := range s.in(us) {
+		machine.Kill()
+		toFirst = append(toFirst, machine.Shelve())
+		machine.Start()
+		s.Sleep(5 * time.Second)
+	}
+	for index, machine := range s.in(us) {
+		machine.Kill()
+		toSecond = append(toSecond, machine.Shelve())
+		toFirst[index]()
+	}
+	heal()
+	s.restartOn(us, emptyDisks)
+	s.awaitHealthy("stuck: a node does not become ready")
+	shopper.gets(causal, "SET k new", "OK")
+	s.Sleep(time.Second)
+	s.keepsLostDisks = true
+	heal = s.isolate(s.in(us)...)
+	for index, machine := range s.in(us) {
+		machine.Kill()
+		toSecond[index]()
+	}
+	for range 2 { // another restart must not make them forget
+		restart(s.in(us)...)
+		s.Sleep(15 * time.Second)
+		read(shopper)
+	}
+	for index, machine := range s.in(us) {
+		machine.Kill()
+		toFirst[index]()
+	}
+	s.keepsLostDisks = false
+	s.restartOn(us, emptyDisks)
+	heal()
 }

@@ -21,7 +21,7 @@ import (
 func (s *Shape) addLasting() {
 	usual := node.DefaultLimits()
 	s.NodesPerRegion = max(s.NodesPerRegion, topology.CopiesPerRegion)
-	s.Limits.Requests, s.Limits.OnceWindow = usual.Requests, usual.OnceWindow
+	s.Limits.Requests, s.Limits.OnceWindow, s.Limits.TraceLife = usual.Requests, usual.OnceWindow, usual.TraceLife
 	s.Lasting = true
 }
 

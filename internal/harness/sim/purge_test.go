@@ -276,9 +276,21 @@ func TestAPurgeLeavesNoKeyInDoubtForAWriteThatWasRemoved(t *testing.T) {
 	})
 }
 
+// The second write is answered without the first, so one of the two must be undone.
+func TestAStrongWriteThatOnlyAStruckRegionHasOutlastsOneThatMissedIt(t *testing.T) {
+	t.Parallel()
+	known.Limit(t, "K5", `GET pay still gives "void"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "SET pay paid", "OK") })
+		s.visit(us).insists(s, strong, "SET pay void NX", "OK")
+		s.neverShows(heal, nil)
+		s.settlesOn("GET pay", "paid")
+	})
+}
+
 func TestAStrongWriteThatOnlyAStruckRegionHasReturnsWithIt(t *testing.T) {
 	t.Parallel()
-	known.Limit(t, "K5", `GET pay still gives "nil"`, `GET pay gave "nil"`)
+	known.Bug(t, "K5a", `GET pay still gives "nil"`, `GET pay gave "nil"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "SET pay paid", "OK") })
 		s.neverShows(heal, nil)

@@ -29,20 +29,10 @@ func TestWritesComeBackWithDisksThatReturnBesideALaterOne(t *testing.T) {
 	})
 }
 
-func TestAnIncrementWithAnIDComesBackAfterItsWindow(t *testing.T) {
+func TestAnIncrementWithAnIDComesBackAfterWeeks(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "R20", `GET n still gives "1"`)
-	stageWith(t, 1, func(shape *Shape) {
-		fullSize(shape)
-		shape.Limits.OnceWindow = time.Minute
-	}, func(s scene) {
-		own := s.goOnFromSnapshots(func() { s.visit(us).gets(causal, "ONCE lost INCRBY n 100", "100") })
-		s.visit(us).gets(causal, "ONCE other INCR n", "1")
-		s.Sleep(3 * time.Minute)
-		s.putBack(own)
-		s.awaitRedo()
-		s.settlesOn("GET n", "101")
-	})
+	stageWith(t, 1, withBriefIDs, func(s scene) { s.incrementComesBack(s.weeksPass) })
 }
 
 func TestAnExtensionThatComesBackRevivesItsKey(t *testing.T) {
@@ -58,18 +48,8 @@ func TestAnExtensionThatComesBackRevivesItsKey(t *testing.T) {
 	})
 }
 
-// Had a cut held up the first SET, the second would have prevailed over it, and the DEL would have left nothing.
-func TestASetThatComesBackYieldsToALaterOneThatWasDeleted(t *testing.T) {
+func TestASetThatComesBackAfterWeeksYieldsToALaterOneThatWasDeleted(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "R21", `GET name still gives "lost"`)
-	stageWith(t, 1, fullSize, func(s scene) {
-		own := s.goOnFromSnapshots(func() { s.visit(us).gets(causal, "SET name lost", "OK") })
-		other := s.visit(eu)
-		other.gets(causal, "SET name later", "OK")
-		other.gets(causal, "DEL name", "1")
-		s.Sleep(time.Minute)
-		s.putBack(own)
-		s.awaitRedo()
-		s.settlesOn("GET name", "nil")
-	})
+	stageWith(t, 1, fullSize, func(s scene) { s.setsYieldToDeletedOnes(s.weeksPass) })
 }

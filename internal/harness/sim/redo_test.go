@@ -163,7 +163,7 @@ func TestALostWriteThatWasRepeatedCountsOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		away  time.Duration
 		count string
-	}{"within the window": {0, "111"}, "after the window": {3 * time.Minute, "11"}} {
+	}{"within the window": {0, "111"}, "after the window": {3 * time.Minute, "111"}} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 1, func(shape *Shape) {
 				fullSize(shape)

@@ -239,7 +239,7 @@ func TestAReservationWhoseEndSurvivesOnlyInItsCountIsStillAnswered(t *testing.T)
 
 func TestABusyKeysReservationIsStillAnsweredThoughItsEndWasLost(t *testing.T) {
 	t.Parallel()
-	known.Limit(t, "K15", `CONFIRM confirmed a gave "UNKNOWN"`)
+	known.Bug(t, "K15", `CONFIRM confirmed a gave "UNKNOWN"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.loseUnnotedEnds()
 		s.awaitHealthy("stuck: a node does not become ready")

@@ -146,7 +146,7 @@ func drawLimits(random *rand.Rand) node.Limits {
 	if random.IntN(4) > 0 {
 		limits.TombstoneGrace = 0
 		if random.IntN(6) == 0 {
-			limits.OnceWindow = shortOnceWindow
+			limits.OnceWindow, limits.TraceLife = shortOnceWindow, shortOnceWindow
 		}
 	}
 	return limits

@@ -36,6 +36,8 @@ type Trail struct {
 	repeatedScore float64
 	// last has the tallies of the latest, against which the next increment is measured.
 	last Cell
+	// Overwritten is the stamp of a value that the cell has had since, and whose tombstone is gone, or zero.
+	Overwritten hlc.Timestamp
 }
 
 // Note adds the next write.
@@ -78,11 +80,12 @@ func (t Trail) Encode(w *wire.Writer) {
 	w.Int(t.repeatedCount)
 	w.Fixed(math.Float64bits(t.repeatedScore))
 	t.last.Encode(w)
+	w.Stamp(t.Overwritten)
 }
 
 // DecodeTrail reads what Encode wrote.
 func DecodeTrail(r *wire.Reader) Trail {
-	return Trail{r.Bool(), r.Bool(), r.Int(), math.Float64frombits(r.Fixed()), Decode(r)}
+	return Trail{r.Bool(), r.Bool(), r.Int(), math.Float64frombits(r.Fixed()), Decode(r), r.Stamp()}
 }
 
 // AddedBeyond reports whether the cell has an increment of an origin's that another copy of it lacks.
@@ -94,7 +97,7 @@ func (c Cell) AddedBeyond(other Cell, origin Origin) bool {
 // less their repeats. Whatever else only that copy has was removed here, and its tombstone collected.
 func (c Cell) WithLost(lost Cell, origin Origin, after hlc.Timestamp, trail Trail) Cell {
 	held, lost := c.contents(), lost.contents()
-	if lost.present && (lost.origin != origin || lost.stamp <= after) {
+	if lost.present && (lost.origin != origin || lost.stamp <= max(after, trail.Overwritten)) {
 		lost = lost.withoutValue()
 	}
 	lost.tallies = slices.Clone(lost.tallies)

@@ -35,7 +35,7 @@ func (l *lane) recordLogs() {
 		}
 		if w.recorders[name] == nil {
 			w.recorders[name] = &replay.Recorder{Log: replay.Log{
-				Strong: address.Channel == peers.StrongLog, Region: name.region, OnceWindow: w.Limits.OnceWindow,
+				Strong: address.Channel == peers.StrongLog, Region: name.region, OnceWindow: w.Limits.OnceWindow, TraceLife: w.Limits.TraceLife,
 				DigestKey: w.digestKey,
 			}}
 		}
