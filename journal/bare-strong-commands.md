@@ -5,9 +5,9 @@ among all their callers, so a rate limiter can fill it, and [a lock's renewal th
 
 **What must hold.** Whoever sees a connection's second command must find its first, at any level and in any region. Different keys are mostly in different strong logs.
 
-## Writes cannot share round trips
+## Writes to different slots cannot share round trips
 
-These were weighed by reasoning, and none was built.
+These were weighed by reasoning, and only the last was built.
 
 | option | why not |
 | --- | --- |
@@ -15,11 +15,52 @@ These were weighed by reasoning, and none was built.
 | Lock every key in one round trip, and run the commands in a second. | That orders them for strong readers. A causal reader never asks the strong log, so the second outcome's vector must cover the first's publication. Any region may publish either, at any time after it commits. |
 | Publish a mark on each key first, at which causal readers wait. | A cut between the two round trips would stop causal reads of those keys until it healed. |
 | Make the second depend on a future time, by which the first will have been published. | The barrier holds a command until a second region has all that it depends on. So the second still enters its log a round trip after the first. Without the barrier, a cut could leave the majority with a value whose causes it cannot get. |
-| Join neighbours that are in one slot into a transaction. | It is safe, but a limiter's keys are in different slots. Scripts would also share one transaction's limits. |
+| Join neighbours that are in one slot into a transaction. | It is safe, and [is done](#writes-to-one-slot-can). But a limiter's keys are in different slots, unless it is given a tag. |
 
 The limit is the one that [weaker pipelines](pipelined-writes.md) met, with a round trip between regions in place of a commit. A second attempt did not refute it, and found a simpler reason.
 Two logs commit or lose their entries apart. So unless the first write has committed before the second is proposed, a cut can keep the second and lose the first. Only an atomic commit across strong logs
 would avoid that, and a shard would then wait for another's leader whenever one was in doubt. The aim for scripts is missed.
+
+A third attempt designed that atomic commit, in which only the batch's keys would wait and not their shards. It was given up before any code, since it needs all five of these, and each closes a history that the others leave open.
+
+| step | what goes wrong without it |
+| --- | --- |
+| Place a hold on every key, in one round trip, and end the batch at the first that another has. | Two connections set `a, b` and `b, a`, and the first write of each wins. Holds that came with the writes would deadlock, since a table cannot take a write back. |
+| Offer again until every key's offer covers the joined pasts of those before it, with other strong writes kept out. | The first script reads a causal write, and the second misses that write's cause, which its token would have brought. |
+| Commit the batch in one log, with its commands, and have any node finish a batch whose holds are overdue. | A crash between two shards' entries keeps `ready` and loses `data`. |
+| Run all the commands, but publish them one by one, each with the last one's token. Until then no strong reply, sweep, echo or bundle may show a held key. | A causal reader finds the second write without the first. |
+| Release each hold with that token. | Another region publishes the second write with no dependency on the first. |
+
+That is at least three round trips and a regional commit for each command before the replies, or about 0.4 s for 100. A node that died would leave up to 128 keys unreadable at the strong level until another had finished its batch,
+and for as long as any of their shards was down. A key that two pipelines share would serve a few batches a second, where it now serves thousands of commands. We judged that worse than a refusal.
+
+## Writes to one slot can
+
+**The rule.** Bare strong writes that wait on a connection, and follow each other in one slot, go as the steps of one transaction. That is a **series**. Transactions already have the ties and the coverage that keep the order for every reader.
+
+| option | outcome |
+| --- | --- |
+| An ordinary transaction | Wrong. Scripts share its limits, so the tenth of some that each run 100 commands would stop half way. |
+| Give each step all the limits | Then one entry could do 256 transactions' work. |
+| **Give each step all the limits, and begin none once a quarter has been used** | Chosen. A last step answers how many have run, and the connection sends the rest again. It is a new form in the log, and so needs version 6. |
+| Join all the writes of one shard | Not built. Ties are within a slot, and with random keys in six shards it would gain a fifth. |
+
+A series can pass a transaction's limits on its keys together. It is then refused whole, and the connection goes one write at a time for a second.
+
+Two things were nearly missed. A script's own error made a new response, which dropped those of the writes behind it, so that they would have run again. And a series takes more stamps than the span within which a transaction waits out deadlines.
+
+These are 100 scripts in one pipeline, on nine processes that shared three cores of a busy machine, in three runs each. Keys in different slots go one at a time, as all of them used to.
+
+| seconds | from `us` | from `eu` |
+| --- | --- | --- |
+| different slots | 7.92, 7.66, 8.95 | 9.88, 9.08, 9.27 |
+| one tag | 0.14, 0.12, 0.15 | 0.39, 0.30, 0.38 |
+| one key | 0.60, 0.21, 0.16 | 0.25, 0.41, 0.23 |
+
+With `keyPrefix: "{limits}"`, the limiter that found the bug got 394 calls a second through one connection, with no refusal, and the lock beside it held.
+Through two cuts and two crashes, 7,072 pipelined scripts were acknowledged. None was lost or doubled, and none of 15,361 pairs of reads found a write without an earlier one that had been acknowledged.
+
+**The cost.** One failure leaves up to 256 writes in doubt, as in a chain, where it left one. A series on several keys also ties them, and can wait for their pasts, as any transaction does.
 
 ## Reads can
 

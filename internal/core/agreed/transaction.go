@@ -163,7 +163,7 @@ func (t *transaction) span(c *command.Command, steps []command.Step) hlc.Timesta
 // MostWrites bounds the writes of a transaction's steps. Scripts share the limit on commands with the other steps.
 func MostWrites(c *command.Command, steps []command.Step) int {
 	if c.HasScript() && command.MayWrite(steps) {
-		return command.MaxSteps
+		return evaluate.MostCommands(steps)
 	}
 	return commandsIn(steps)
 }

@@ -110,25 +110,32 @@ func (t *Transaction) Meter() *script.Meter { return &t.meter }
 
 // RunSteps returns the transaction's reply.
 func (t *Transaction) RunSteps(steps []command.Step) []byte {
+	if t.Version >= version.Sixth && command.IsSeries(steps) {
+		return t.runSeries(steps)
+	}
 	scripted := slices.ContainsFunc(steps, func(step command.Step) bool { return step.Script != nil })
 	reply := resp.AppendArray(make([]byte, 0, 16*(1+len(steps))), len(steps))
 	for index := range steps {
-		switch step := &steps[index]; {
-		case step.Script != nil:
-			own := t.runScript(step)
-			if len(reply)+len(own) > mostReplyBytes && len(own) > smallReplyBytes {
-				own = replyScriptUnsent
-			}
-			reply = append(reply, own...)
-		case t.Version < version.Sixth:
-			reply = t.appendStepInFifth(reply, step, scripted)
-		case len(step.Commands) > 0 && !t.admits(step.Commands):
-			reply = append(reply, replyPastLimits...)
-		default:
-			reply = appendStep(reply, step, t.runAdmitted)
-		}
+		reply = t.appendStep(reply, &steps[index], scripted)
 	}
 	return reply
+}
+
+// appendStep runs a step. Scripted says whether its transaction has any script.
+func (t *Transaction) appendStep(reply []byte, step *command.Step, scripted bool) []byte {
+	switch {
+	case step.Script != nil:
+		own := t.runScript(step)
+		if len(reply)+len(own) > mostReplyBytes && len(own) > smallReplyBytes {
+			own = replyScriptUnsent
+		}
+		return append(reply, own...)
+	case t.Version < version.Sixth:
+		return t.appendStepInFifth(reply, step, scripted)
+	case len(step.Commands) > 0 && !t.admits(step.Commands):
+		return append(reply, replyPastLimits...)
+	}
+	return appendStep(reply, step, t.runAdmitted)
 }
 
 func (t *Transaction) runScript(step *command.Step) []byte {

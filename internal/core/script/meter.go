@@ -28,6 +28,8 @@ type Meter struct {
 	// compiledBytes counts the sources that the entry is charged for, and missedBytes those that this replica had to compile.
 	compiledBytes, missedBytes int
 	commands                   time.Duration
+	// earlier is the effort of the scripts before the last Renew.
+	earlier int
 }
 
 // exhausted is the panic that ends a script at a limit. No script can catch it.
@@ -49,7 +51,16 @@ func (m *Meter) Took() time.Duration {
 // NoteCommand adds to Took the cost of a command that the present script has called.
 func (m *Meter) NoteCommand(cost time.Duration) { m.commands += cost }
 
-func (m *Meter) effortWith(sourceBytes int) int { return 64*m.steps + m.bytes + 1024*sourceBytes }
+// Renew gives the next script all of the limits. It returns the effort so far, but for that of compiling.
+func (m *Meter) Renew() (effort int) {
+	m.earlier = m.effortWith(0)
+	m.steps, m.bytes = 0, 0
+	return m.earlier
+}
+
+func (m *Meter) effortWith(sourceBytes int) int {
+	return m.earlier + 64*m.steps + m.bytes + 1024*sourceBytes
+}
 
 func (m *Meter) step(count int) {
 	m.steps += count

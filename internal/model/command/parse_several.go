@@ -120,7 +120,7 @@ func (p Response) OfSoleStep() Response {
 	if bytes.HasPrefix(p.Reply, []byte("-")) {
 		// Some libraries send a script again if they find this word anywhere in its error, although it has run.
 		own := bytes.ReplaceAll(p.Reply, []byte(NoScript), []byte("NO-SCRIPT"))
-		return Response{Error: ErrorIn(own), Past: p.Past}
+		return Response{Error: ErrorIn(own), Past: p.Past, Chain: p.Chain}
 	}
 	return p
 }

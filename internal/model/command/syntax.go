@@ -56,6 +56,8 @@ const (
 	IfNoneExist
 	// Scripted is only for a step that is a script. Its reply may be anything, with nil at any depth.
 	Scripted
+	// EndOfSeries is only for the last step of a series. See series.go.
+	EndOfSeries
 )
 
 // Syntaxes lists every data command. It is read-only.

@@ -35,6 +35,7 @@ const (
 // call is one place in a connection's queue of replies.
 type call struct {
 	request  command.Request
+	series   *command.Request // unless nil, what the backend has in place of request
 	syntax   *command.Syntax
 	response command.Response
 	progress progress

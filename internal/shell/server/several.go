@@ -41,6 +41,10 @@ func (c *call) appendTo(batch []Call) []Call {
 		*c.timeline = timeline.Timeline{}
 		c.request.Timeline = c.timeline
 	}
+	if c.series != nil {
+		c.series.Timeline = c.request.Timeline
+		return append(batch, Call{c.series, c.done, c})
+	}
 	if !c.request.Several {
 		return append(batch, Call{&c.request, c.done, c})
 	}

@@ -19,8 +19,8 @@ import (
 const burstTime = 100 * time.Millisecond
 
 var errQueued = command.Errorf(command.Overloaded,
-	"not run, because it waited for over a second behind earlier commands on its connection, which runs one strong command at a time; "+
-		"retry, use more connections, or put STRONG and a token before it")
+	"not run, because it waited for over a second behind earlier commands on its connection, which runs strong writes one slot at a time; "+
+		"retry, give their keys one {tag}, use more connections, or put STRONG and a token before it")
 
 // burst is the input that a connection has read at about one time.
 type burst struct {
