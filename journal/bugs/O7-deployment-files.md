@@ -9,6 +9,7 @@
 | A pod that requested 4 GiB gave its caches 75. | A node can see only a limit, and the manifest set none. | A memory limit that equals the request, and `GOMAXPROCS` for the cores. |
 | Computers in different regions were refused as clones. | A computer's name is unique only within one Kubernetes cluster. | The identity begins with the region. |
 | Virtual machines with their own DMI UUIDs were refused as clones. | Only root may read the UUID. | `deploy/identity.conf` has systemd pass it as a credential. |
+| By reading, a node that could not see `boot_id` took all boots for one, and would measure an outage by their uptimes. | It took the digest of nothing. | Such a boot is zero, which the core takes for unknown. Clones there still go unnoticed. |
 | `postinst` failed if the group existed without the user. | `useradd --user-group` | Each is made if it is missing. |
 | A file whose lines ended in a bare carriage return was refused. | TOML has no such ending. | `textfile` turns it into a line feed. |
 
@@ -22,6 +23,6 @@ The package installs `identity.conf` only on a machine that has never been set u
 
 **With no credential the refusal is right.** Such nodes see the same `/etc/machine-id`, and nothing else that outlasts a reboot and a new disk. To mix in a node's name would stop the refusal, but a node that moved to another of those computers would then pass for unmoved.
 
-**Tests.** `TestTheManifestTellsANodeItsShareAndItsComputer`, `TestTheUUIDMayComeFromSystemd` and `TestABareCarriageReturnEndsALine`. Neither Kubernetes nor systemd was run.
+**Tests.** `TestTheManifestTellsANodeItsShareAndItsComputer`, `TestTheUUIDMayComeFromSystemd`, `TestABootThatTheKernelHidesIsUnknown` and `TestABareCarriageReturnEndsALine`. Neither Kubernetes nor systemd was run.
 
 **Cost.** A machine that was set up before keeps an identity without the UUID, until an operator adds the file.

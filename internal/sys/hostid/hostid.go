@@ -17,6 +17,7 @@ type Host struct {
 	// ID outlasts a reboot and a new data disk, but not a move to another computer.
 	ID uint64 `json:"id,string"`
 	// Boot is the same for all processes under one running kernel, in whatever container, and differs under any other.
+	// It is zero if the kernel does not say.
 	Boot uint64 `json:"boot,string"`
 }
 
@@ -26,7 +27,17 @@ func Local() Host {
 	if len(identity) == 0 {
 		identity = append(read("/etc/machine-id"), hardwareID("/sys/class/dmi/id/product_uuid")...)
 	}
-	return Host{ID: digest(identity), Boot: digest(read("/proc/sys/kernel/random/boot_id"))}
+	return Host{ID: digest(identity), Boot: bootID("/proc/sys/kernel/random/boot_id")}
+}
+
+// bootID gives zero if the file is hidden, as by systemd's ProcSubset=pid. Any other constant would make all boots look
+// like one, and a node would then measure an outage by the uptimes of two.
+func bootID(path string) uint64 {
+	id := read(path)
+	if len(id) == 0 {
+		return 0
+	}
+	return digest(id)
 }
 
 // IsCloneOf reports whether two running computers have one identity.
