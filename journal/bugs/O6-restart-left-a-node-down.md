@@ -17,4 +17,4 @@ The command ignores Ctrl-C, and the tool stops once it has ended. `upgrade` alwa
 **Ignoring Ctrl-C was not enough.** A second independent test ran a command whose program handles that signal itself. The terminal signalled it, and the node stayed down.
 The command now has a process group of its own. The kernel stops such a group if `ssh` or `sudo` asks for a password, so the tool then lends it the terminal, with Ctrl-C turned off until the command ends.
 Turning it off once failed, since a prompt puts back the settings that it read before it was stopped. The tool now looks every 10 ms, and a Ctrl-C within that time of a prompt's start or end can still get through.
-A timeout now kills the whole group. `TestCtrlCReachesNoProgramOfARestartCommand` and `TestARestartCommandCanAskForAPassword` type at a pseudo-terminal.
+That is only on Linux. On macOS the command still just begins with the signal ignored. A timeout now kills the whole group. `TestCtrlCReachesNoProgramOfARestartCommand` and `TestARestartCommandCanAskForAPassword` type at a pseudo-terminal.
