@@ -4,7 +4,7 @@ func init() { mutants = append(mutants, scriptMutants...) }
 
 var scriptMutants = []mutant{
 	{"lua-span", "TestNoKeyExpiresInsideLua", "",
-		"core/agreed/transaction.go", "return command.MaxSteps", "return commandsIn(steps)"},
+		"core/agreed/transaction.go", "return evaluate.MostCommands(steps)", "return commandsIn(steps)"},
 	{"lua-effort", "TestSlowLuaTakesAnEntryOfItsOwn", "",
 		"core/agreed/script.go", "t.inHand.record.Handle(running.Meter().Effort())", ""},
 	{"lua-keys", "TestLuaReachesOnlyWhatItHasDeclared", "",
