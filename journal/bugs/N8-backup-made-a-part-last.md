@@ -10,8 +10,8 @@ An export's file is read by ordinary commands, which cannot make parts. So it ha
 
 **What failed.** A restored value is a `SET`, whose own lease had no end and covered the whole key. It now gets its part's deadline.
 
-**What stays.** A key keeps three deadlines, so some of a fourth part go late. A member of a sorted set lasts with all of its score for as long as any of that does.
-And the next addition in the home region repeats the longest lease for all of that region's writes, which after a restore are the whole key.
+**What stays.** A member of a sorted set lasts with all of its score for as long as any of that does.
+A limit of three parts, and their joining at the next addition, were [mended later](N8a-restored-parts-join.md).
 
 **Cost.** A backup goes through the whole of a key with leases, where it could stop at the first lasting write. A restore of such a backup reads it once more for each later part.
 

@@ -1,12 +1,13 @@
-# N8a: An addition to a restored key gives all of its parts the longest lifetime
+# N8a: An addition to a restored key gave all of its parts the longest lifetime
 
-**Found by** the author of the fix of [N8](N8-backup-made-a-part-last.md). It is open.
+**Found by** the author of the fix of [N8](N8-backup-made-a-part-last.md).
 
-**How it shows.** A key with an expiring part and a lasting one is restored. After an `HSET` in its home region, the first part never expires.
+**How it showed.** A key with an expiring part and a lasting one is restored. After an `HSET` in its home region, the first part never expired. And a backup kept only three of a key's deadlines.
 
-**Cause.** An addition repeats the longest lease for all of its log's writes, and a restore makes the whole key the writes of one log.
-That page names two more ways in which a restored part goes late, which have no test.
+**Cause.** An addition repeated the longest lease for all of its log's writes, and a restore makes the whole key the writes of one log. A log had room for three terms.
 
-**Why it stays.** An addition would have to begin its lease where the longest began, and keep the shorter terms. A log has room for three, and a fourth joins two of them. That was not built.
+**Fix** (version 6). An addition that repeats its log's last lease only moves that on, and leaves the earlier terms to answer for the earlier writes. A restore may give a log 32 terms. No addition makes the list grow beyond three, or cuts a longer one short.
 
-**Test.** `TestARestoredKeyKeepsItsPartsThroughAnAddition`, which is expected to fail.
+**Cost.** A restore reads the backup once for each part of the key that has the most.
+
+**Tests.** `TestARestoredKeyKeepsItsPartsThroughAnAddition` and `TestARestoredKeyKeepsManyPartsThroughAdditions`.

@@ -173,8 +173,9 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [X12: A purge took the TTL off a field, though that TTL was not lost](X12-purge-took-a-fields-ttl.md)
 - [N5: A watched transaction overwrote a weaker SET that overtook it](N5-watch-overtaken.md)
 - [X100: Increments that overflowed only together wrapped round](X100-count-wrapped-round.md)
-- [N7: Expired increments go on counting](N7-expired-increments-count.md)
-- [N8a: An addition to a restored key gives all of its parts the longest lifetime](N8a-restored-parts-join.md)
+- [X101: A rate limiter's count never expired](X101-limiter-never-expired.md)
+- [N7: Expired increments went on counting](N7-expired-increments-count.md)
+- [N8a: An addition to a restored key gave all of its parts the longest lifetime](N8a-restored-parts-join.md)
 - [X1: A restarted region expired keys that had been extended while it was down](X1-restarted-region-expired-keys.md)
 - [F5y: A `PERSIST` that lost brought expired fields into the next life](F5y-persist-that-lost.md)
 - [F5z: At version 3, a backup held an expired hash with no deadline](F5z-backup-revived-an-expired-hash.md)

@@ -8,8 +8,10 @@
 
 **Fix** (version 6). If the stamp is from 10 to 500 ms ahead of a sure reading, the TTL counts from the reading. A write whose stamp has already reached that deadline waits, as one with a date does.
 
-**What stays.** A transaction cannot wait half way, so there a TTL shorter than the lead ends at the transaction's stamp.
+A transaction cannot wait half way, so it waits before its first step, for the shortest of its commands' TTLs.
+
+**What stays.** A script's TTLs are not known beforehand, so one that is shorter than the lead ends at the script's stamp. To hold every script until the lead had passed would refuse them all beside a clock that stays ahead.
 
 **Cost.** For 200 ms after a change of leader, a write with a shorter TTL waits for the difference, and `PTTL` can say that much too little.
 
-**Test.** `TestATTLThatIsSetJustAfterAChangeOfLeaderEndsOnTime`.
+**Tests.** `TestATTLThatIsSetJustAfterAChangeOfLeaderEndsOnTime` and `TestATTLThatATransactionSetsJustAfterAChangeOfLeaderEndsOnTime`.

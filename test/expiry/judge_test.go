@@ -33,6 +33,8 @@ type judge struct {
 	// broken has the story up to the first breach of each promise, and met counts rare cases.
 	broken map[string]string
 	met    map[string]int
+	// counts means that the key is a value or a count.
+	counts bool
 	// upgrading means that some writes went by the rules from before leases, which gave them other lifetimes.
 	upgrading bool
 	// takenBeforeLeases has the items that a copy found expired while it went by the earlier rules, which destroy more.
@@ -66,6 +68,8 @@ type promise struct {
 	// told has the choices whose deadlines an addition may have found on the key, and lasts is the latest of those ends.
 	told  deeds
 	lasts moment
+	// window, unless zero, is the deadline that it may give its own log's increments, since the whole count had outlived one unawares.
+	window moment
 }
 
 func (d *deed) knows(other *deed) bool { return d.had.has(other) }
@@ -143,6 +147,31 @@ func (j *judge) notePromise(d *deed) {
 	if d.chooses {
 		d.lasts = d.until
 	}
+	if exists && d.ruled && j.counts && (d.verb == add || d.verb == correct) {
+		j.noteWindow(d)
+	}
+}
+
+// noteWindow looks for a TTL that was given to a bare count, and that has left only increments which were not told that they made the key.
+func (j *judge) noteWindow(d *deed) {
+	shows := func(v view, is func(*deed) bool) bool {
+		return j.knowsAny(d, func(w *deed) bool { return v.has(w) && is(w) })
+	}
+	if shows(d.before, func(w *deed) bool { return w.sets || w.makes }) {
+		return
+	}
+	for _, c := range j.known(d, func(c *deed) bool { return c.verb == expire && d.sawCome(c) && !j.replaced(c, d) }) {
+		d.window = d.at + c.until - c.at
+	}
+}
+
+// windowTook reports whether a write may have gone at such a deadline, which its own log gave it or told it of.
+func (j *judge) windowTook(w, r *deed, lastCovered moment) bool {
+	return w.verb == add && j.knowsAny(r, func(k *deed) bool {
+		given := k.origin == w.origin && k.after.has(w) && k.at >= lastCovered
+		told := w.knows(k) && !w.makes && w.at < k.window
+		return k.window != 0 && k.window <= r.at && (given || told)
+	})
 }
 
 // noteFound is for a request to a key that exists, and has had a deadline.
@@ -197,7 +226,16 @@ func (j *judge) covers(x, w *deed) bool {
 	took := func(c *deed) bool {
 		return (x.sawCome(c) && w.at < c.until && !j.moved(c, x)) || (c.removesTTL() && w.at < c.at)
 	}
-	return x.after.has(w) || (!x.knows(w) && !j.knowsAny(x, took))
+	return (x.after.has(w) && !j.lingered(w, x)) || (!x.knows(w) && !j.knowsAny(x, took))
+}
+
+// lingered reports whether a request that knew of a deadline found an increment from before it, in a total that had yet to be split there.
+func (j *judge) lingered(w, x *deed) bool {
+	next := j.known(x, w.isContinuedBy)
+	return x.ruled && j.knowsAny(x, func(c *deed) bool {
+		unaware := func(k *deed) bool { return k.at > c.until && k.before.has(w) && !k.knows(c) }
+		return x.sawCome(c) && w.at < c.until && slices.ContainsFunc(next, unaware)
+	})
 }
 
 // mayHide reports whether a deadline has come that applies to a write.
@@ -208,11 +246,11 @@ func (j *judge) mayHide(w, r *deed) bool {
 		outranked := j.upgrading && j.knowsAny(r, func(d *deed) bool { return d.sets && d.at > x.at })
 		over := j.knowsAny(r, func(c *deed) bool { return c.chooses && c.at >= x.at && c.until <= w.at })
 		stands := x.ruled && !j.upgrading && !over && !j.moved(x, r) && !(x.sets && j.removed(x, r))
-		if (x.after.has(w) && !outranked) || (stands && j.covers(x, w)) {
+		if (x.after.has(w) && !outranked && !j.lingered(w, x)) || (stands && j.covers(x, w)) {
 			lastCovered = x.at
 		}
 	}
-	return j.knowsAny(r, func(c *deed) bool {
+	return j.windowTook(w, r, lastCovered) || j.knowsAny(r, func(c *deed) bool {
 		if !c.chooses || c.until <= w.at || c.until > r.at || c.at < lastCovered {
 			return false
 		}
@@ -288,9 +326,19 @@ func (j *judge) mayShow(w, r *deed) bool {
 			return true
 		}
 	}
-	// A running total is split only where its log found it hidden. So an increment shows with the next, if that found it there.
+	// A running total is split where its log found it hidden, or another region saw it pass a deadline. Otherwise an increment shows with the next.
 	next := j.known(r, w.isContinuedBy)
-	return len(next) > 0 && next[0].before.has(w) && j.mayShow(next[0], r)
+	return len(next) > 0 && next[0].before.has(w) && !j.mustSplit(w, next[0], r) && j.mayShow(next[0], r)
+}
+
+// mustSplit reports whether a reader's region got the next increment after one singly, when it had a deadline between the two.
+func (j *judge) mustSplit(w, next, r *deed) bool {
+	had := next.singlyAfter[r.origin]
+	between := func(c *deed) bool {
+		replaced := j.knowsAny(r, func(d *deed) bool { return had.has(d) && d.replaces && d.knows(c) })
+		return had.has(c) && w.at < c.until && c.until <= next.at && j.binding(c, r) && !replaced
+	}
+	return r.origin != strong && r.verb != correct && !j.upgrading && w.ruled && j.knowsAny(r, between)
 }
 
 // accountedFor reports whether a reader has a request that says that it saw a write with no lease. A DEL or a refill does, but of
@@ -324,6 +372,10 @@ func (j *judge) revives(d, w, a, b *deed) bool {
 }
 
 func (j *judge) judgeOwnWrite(r *deed) {
+	if r.verb == correct { // what it hides is judged at the next request
+		j.expect(likeRedis, r.after.shown&^r.before.shown == 0 && (r.after.end >= r.before.end || r.after.end >= r.window-1))
+		return
+	}
 	want := r.before.shown
 	for _, w := range j.requests {
 		if w.adds && w.name == r.name && (r.verb == put || r.verb == remove) {
@@ -347,7 +399,7 @@ func (j *judge) judgeOwnWrite(r *deed) {
 	case r.before.shown == 0:
 		j.expect(likeRedis, r.after.end == never)
 	default:
-		j.expect(likeRedis, r.after.end >= r.before.end)
+		j.expect(likeRedis, r.after.end >= r.before.end || (r.window != 0 && r.after.end >= r.window-1))
 	}
 }
 
@@ -367,6 +419,6 @@ func (j *judge) judgePair(a, b *deed, unremoved uint64) {
 		return
 	}
 	j.expect(truthful, lost == 0 || anyNews(func(d *deed) bool {
-		return d.sets || (d.chooses && d.until <= b.at) || d.endsLifetime
+		return d.sets || (d.chooses && d.until <= b.at) || d.endsLifetime || d.verb == correct || (d.window != 0 && d.window <= b.at)
 	}))
 }

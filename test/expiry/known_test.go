@@ -4,19 +4,22 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/harness/known"
-	"github.com/quayside/tidemark/internal/model/cell"
-	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
 )
 
-func TestIncrementsGoAtADeadlineThatTheirRegionHadNotHeardOf(t *testing.T) {
+// A long backlog is merged by key, so no region sees the total as it was at the deadline.
+func TestIncrementsGoAtAnUnheardDeadlineThoughTheyArriveMerged(t *testing.T) {
 	known.Bug(t, "N7", "the key is left as [1 2], and not as [2]")
 	p := newPlay(keytype.Value)
 	p.do(us, request{verb: add})
 	p.expire(us, 3)
 	p.do(ap, request{verb: add})
 	p.wait(3)
-	p.wantAtLast(t, p.do(ap, request{verb: add}))
+	last := p.do(ap, request{verb: add})
+	for other := range logs {
+		p.deliver(ap, other, 0, true, false)
+	}
+	p.wantAtLast(t, last)
 }
 
 func TestAStrongFieldKeepsItsTTLThoughAnEarlierOneRacedTheExpire(t *testing.T) {
@@ -32,22 +35,13 @@ func TestAStrongFieldKeepsItsTTLThoughAnEarlierOneRacedTheExpire(t *testing.T) {
 	p.wantAtLast(t)
 }
 
-func TestARestoredKeyKeepsItsPartsThroughAnAddition(t *testing.T) {
-	known.Bug(t, "N8a", "the part that was to expire is still there")
+func TestAFieldThatIsAddedAfterAnUnheardDeadlineExpires(t *testing.T) {
+	known.Limit(t, "F5v", "the key is left as [1], and not as []")
 	p := newPlay(keytype.Hash)
-	c := &p.copies[us]
-	c.write(10, "HSET k brief 1")
-	c.write(20, "HSET k lasting 2")
-	plain := c.record.Cell("")
-	by := cell.Author{Origin: c.origin, Stamp: moment(30).stamp()}
-	parts := []cell.Stretch{{Through: moment(15).stamp(), Until: moment(100).stamp()}, {Through: moment(25).stamp(), Until: hlc.Never}}
-	c.commit(by.Stamp, []cell.Part{{Cell: plain.InParts(by, parts)}})
-	if restored, _ := c.view(35); restored != (view{shown: 3, end: 100}) {
-		t.Fatalf("the restore leaves %v", restored)
-	}
-	c.write(40, "HSET k new 4")
-	c.settle(200)
-	if left, _ := c.view(200); left.shown != 6 {
-		t.Errorf("the part that was to expire is still there: %v", left)
-	}
+	p.hset(us, "hat")
+	p.heal()
+	p.expire(us, 3)
+	p.wait(5)
+	p.hset(ap, "scarf")
+	p.wantAtLast(t)
 }

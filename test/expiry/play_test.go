@@ -22,7 +22,8 @@ const (
 	add          // an increment
 	remove       // of one element
 	del
-	expire // PEXPIREAT, or PERSIST if until is never
+	expire  // PEXPIREAT, or PERSIST if until is never
+	correct // no command, but what a region writes by itself
 	verbs
 )
 
@@ -67,6 +68,8 @@ type deed struct {
 	writes   [][]byte
 	// ownAt has, for each log, its own deeds at the moment when it got this one.
 	ownAt [logs]deeds
+	// singlyAfter has, for each log that got it as a write of its own and not in merged state, the deeds that it had by then.
+	singlyAfter [logs]deeds
 	promise
 }
 
@@ -89,7 +92,7 @@ func newPlay(kind keytype.Type) *play {
 	for origin := range p.copies {
 		p.copies[origin] = keyCopy{origin: cell.Origin(origin), version: version.Newest, record: newRecord()}
 	}
-	p.judge = judge{story: &p.story, broken: map[string]string{}, met: map[string]int{}}
+	p.judge = judge{counts: kind == keytype.Value, story: &p.story, broken: map[string]string{}, met: map[string]int{}}
 	return p
 }
 
@@ -135,6 +138,8 @@ func (p *play) line(d *deed) string {
 	case remove:
 		return byType(map[keytype.Type]string{keytype.Hash: "HDEL k NAME", keytype.Set: "SREM k NAME",
 			keytype.SortedSet: "ZREM k NAME", keytype.RedisStream: "XDEL k NAME"})
+	case correct:
+		return "a correction"
 	case del:
 		return "DEL k"
 	case expire:
@@ -165,7 +170,10 @@ func (p *play) do(origin int, r request) *deed {
 	d.after = d.before
 	d.foundTTL = c.record.Deadline().Pending() || (d.before.shown == 0 && c.record.Hides())
 	line := p.line(d)
-	if r.verb != get {
+	if r.verb == correct {
+		c.correct(d.at)
+		d.after, _ = c.view(d.at)
+	} else if r.verb != get {
 		reply := c.write(d.at, line)
 		if r.verb == put && p.kind == keytype.RedisStream {
 			d.name = reply.Text
@@ -185,7 +193,17 @@ func (p *play) do(origin int, r request) *deed {
 		}
 	}
 	p.judgeRequest(d)
+	if r.verb != correct {
+		p.correct(origin)
+	}
 	return d
+}
+
+// correct has a region write any correction that it owes.
+func (p *play) correct(origin int) {
+	if len(p.copies[origin].correction(p.now)) > 0 {
+		p.do(origin, request{verb: correct})
+	}
 }
 
 // deliver gives one log the deeds that another has, up to a number. They come singly, and perhaps again, or else as merged state.
@@ -211,6 +229,9 @@ func (p *play) deliver(from, to, before int, asState, again bool) {
 				target.merge(write)
 			}
 		}
+		if news && !asState {
+			d.singlyAfter[to] = p.has[to]
+		}
 		if news {
 			p.has[to].add(d)
 			d.ownAt[to] = p.own[to]
@@ -219,13 +240,17 @@ func (p *play) deliver(from, to, before int, asState, again bool) {
 			fmt.Fprintf(&p.story, "   log %d gets %d (as state: %v)\n", to, d.number, asState)
 		}
 	}
+	p.correct(to)
 }
 
 func (p *play) send(from, to int) { p.deliver(from, to, len(p.all), false, false) }
 
 func (p *play) heal() {
-	for turn := range 2*logs - 2 {
-		p.send(turn%logs, (turn+1)%logs)
+	for done := -1; done != len(p.all); { // until it calls for no more corrections
+		done = len(p.all)
+		for turn := range 2*logs - 2 {
+			p.send(turn%logs, (turn+1)%logs)
+		}
 	}
 }
 
@@ -268,12 +293,16 @@ func (p *play) collect(origin int) {
 // agree heals, and has every log read at one time.
 func (p *play) agree() view {
 	p.heal()
-	first := p.do(us, request{})
+	first, alike := p.do(us, request{}), true
 	for origin := us + 1; origin < logs; origin++ {
 		p.wait(-1)
-		p.expect(converges, p.do(origin, request{}).before == first.before)
+		alike = p.do(origin, request{}).before == first.before && alike
 		p.expect(totalsAgree, p.copies[origin].totalsFollowFromCells())
 	}
+	if len(p.all) > first.number+logs { // some mark has called for a correction, which the others lack
+		return p.agree()
+	}
+	p.expect(converges, alike)
 	return first.before
 }
 

@@ -55,6 +55,8 @@ type keyCopy struct {
 	keepsTombstones bool
 	// written gathers the log's own writes, encoded, until they are taken.
 	written [][]byte
+	// splits has those that merges have called for, until they are written.
+	splits []cell.Part
 }
 
 type foundCell struct {
@@ -88,6 +90,9 @@ func (c *keyCopy) merge(encoded []byte) {
 	delta.Decode(reader)
 	vector := reader.Vector()
 	reader.Must()
+	if c.version >= version.Sixth && c.record.Leased() {
+		c.splits = append(c.splits, evaluate.Splits(c.record, delta.Parts, c.origin)...)
+	}
 	c.record.Merge(delta.Parts, vector)
 }
 
@@ -115,6 +120,19 @@ func (c *keyCopy) takeWritten() [][]byte {
 func (c *keyCopy) settle(now moment) {
 	for c.commit(now.stamp(), evaluate.Mark(c.record, now.stamp())) || c.commit(now.stamp(), evaluate.RetractRemnants(c.record, hlc.Max)) {
 	}
+}
+
+// correction returns what a region's leader would write by itself, for the merges that it has made.
+func (c *keyCopy) correction(now moment) []cell.Part {
+	if c.version < version.Sixth || c.origin == cell.Strong || !c.record.Leased() {
+		return nil
+	}
+	return evaluate.Correct(c.record, c.splits, cell.Author{Origin: c.origin, Stamp: now.stamp(), Carries: true})
+}
+
+func (c *keyCopy) correct(now moment) {
+	c.commit(now.stamp(), c.correction(now))
+	c.splits = nil
 }
 
 func (c *keyCopy) write(now moment, line string) history.Reply {

@@ -96,6 +96,9 @@ func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, s
 		timeless = timeless && !record.HasHadDeadline()
 		t.members = append(t.members, memberOf(key, record))
 	}
+	if m.version >= version.Sixth {
+		m.outcome.Awaited = max(m.outcome.Awaited, t.awaitedByLifetimes(steps))
+	}
 	if m.outcome.Awaited != 0 {
 		m.outcome.Deferred = true
 		return nil
@@ -220,6 +223,22 @@ func (t *transaction) opening(first command.Step) *command.Command {
 	opening := first.Commands[0]
 	opening.Lifetime = t.lifetime(opening.Lifetime)
 	return &opening
+}
+
+// awaitedByLifetimes returns the time to wait for if the stamps are so far ahead that some step's TTL would end before them.
+// It would otherwise be put off to the end of the transaction. It is zero if there is no such step.
+func (t *transaction) awaitedByLifetimes(steps []command.Step) (awaited hlc.Timestamp) {
+	m := t.machine
+	for _, step := range steps {
+		for index := range step.Commands {
+			asked := step.Commands[index].Lifetime
+			given := evaluate.Timed(asked, m.reading, m.clock, m.version)
+			if asked.Kind == command.Relative && given.Kind == command.Absolute && given.End(0) <= m.clock {
+				awaited = max(awaited, m.clock-asked.End(0))
+			}
+		}
+	}
+	return awaited
 }
 
 // lifetime returns that for a write at the present stamp. Its deadline has either surely come, or is after the end.

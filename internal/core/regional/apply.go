@@ -49,6 +49,7 @@ const (
 	redoCommand
 	bundleCommand
 	settleHolesCommand
+	correctCommand
 	endOfCommands
 )
 
@@ -142,6 +143,8 @@ func (m *Machine) Apply(encoded []byte) error {
 		m.applyToKeys(r, m.markIfDue)
 	case retractRemnantsCommand:
 		m.applyToKeys(r, m.retractRemnantsIfHeard)
+	case correctCommand:
+		m.applyCorrect(r)
 	case reclaimCommand:
 		m.applyReclaim(r)
 	case redoCommand:
@@ -217,6 +220,8 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 	case lapseCommand, retractRemnantsCommand, reclaimCommand:
 		r.Stamp()
 		m.expectKeys(store, r)
+	case correctCommand:
+		m.expectCorrections(store, r)
 	case receiveCommand:
 		m.foreseeBatch(store, DecodeBatch(r))
 	case foldCommand:

@@ -46,6 +46,8 @@ type purge struct {
 	// followed is, for each other origin, how much of this region's stream its writes here depended on when the purge began.
 	// Those that come later do not count: they may follow an earlier purge, which these disks are too old to know of.
 	followed hlc.Vector
+	// lostDeadline is the stamp of the first strong deadline that the rewrite has taken out so far, or zero. It begins with version.Sixth.
+	lostDeadline hlc.Timestamp
 }
 
 type purgeStep uint8
@@ -61,6 +63,7 @@ const (
 const (
 	bounded     purgeStep = 0x80
 	hasFollowed purgeStep = 0x40
+	hasDeadline purgeStep = 0x20
 )
 
 func (p *purge) encode(w *wire.Writer) {
@@ -71,12 +74,18 @@ func (p *purge) encode(w *wire.Writer) {
 	if p.followed != (hlc.Vector{}) {
 		step |= hasFollowed
 	}
+	if p.lostDeadline != 0 {
+		step |= hasDeadline
+	}
 	w.Byte(byte(step))
 	if step&bounded != 0 {
 		w.Stamp(p.bound)
 	}
 	if step&hasFollowed != 0 {
 		w.Vector(p.followed)
+	}
+	if step&hasDeadline != 0 {
+		w.Stamp(p.lostDeadline)
 	}
 	w.Uint(p.number)
 	w.Uint(uint64(p.sent))
@@ -89,6 +98,9 @@ func decodePurge(r *wire.Reader) (p purge) {
 	}
 	if p.step&hasFollowed != 0 {
 		p.step, p.followed = p.step&^hasFollowed, r.Vector()
+	}
+	if p.step&hasDeadline != 0 {
+		p.step, p.lostDeadline = p.step&^hasDeadline, r.Stamp()
 	}
 	p.number, p.sent, p.lost = r.Uint(), r.ShortStamp(), r.Uint()
 	return p

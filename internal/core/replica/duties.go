@@ -22,6 +22,7 @@ type duties struct {
 	untier    untier
 	// These end what has expired or been deleted.
 	marker    marker
+	corrector corrector
 	reclaimer reclaimer
 	collector collector
 	lapser    lapser
@@ -61,6 +62,7 @@ func (d *duties) connect(r *Replica) {
 	d.untier = untier{shardLogs: logs, publisher: r, ties: r.ties, amendments: r.amendments}
 
 	d.marker = marker{shardLogs: logs, listener: &d.listener, mayMark: r.mayMark}
+	d.corrector = corrector{shardLogs: logs, mayMark: r.mayMark}
 	d.reclaimer = reclaimer{
 		shardLogs: logs, collector: &d.collector, orphans: &d.orphans, mayMark: r.mayMark, mergeCopies: r.mergeCopies,
 	}

@@ -36,3 +36,26 @@ func TestATTLThatIsSetJustAfterAChangeOfLeaderEndsOnTime(t *testing.T) {
 		})
 	})
 }
+
+// The strong log's stamps follow the token of a write that the new leader has stamped ahead.
+func TestATTLThatATransactionSetsJustAfterAChangeOfLeaderEndsOnTime(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		leader, follower, _ := s.cast(eu)
+		const lifetime, allowed = 10 * time.Millisecond, 20 * time.Millisecond
+		s.Go(func() {
+			s.Sleep(50 * time.Millisecond)
+			leader.Visit(func(n *node.Node) { n.Retire() })
+		})
+		s.Together(20, func(index int) {
+			s.Sleep(time.Duration(index) * 10 * time.Millisecond)
+			key := fmt.Sprint("code", index)
+			request := transactionOf("", fmt.Sprint("SET ", key, " 1 PX ", lifetime.Milliseconds()))
+			request.Past = s.raw(follower, causal, "SET", key, "0").Past
+			if follower.Call(&request).Error == nil {
+				s.Sleep(lifetime + allowed + 50*time.Millisecond)
+				s.visitAt(follower).gets(causal, "EXISTS "+key, "0")
+			}
+		})
+	})
+}

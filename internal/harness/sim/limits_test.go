@@ -170,7 +170,7 @@ func TestConcurrentTypesHideEachOther(t *testing.T) {
 	})
 }
 
-func TestConcurrentIncrementsCanWrap(t *testing.T) {
+func TestConcurrentIncrementsDoNotWrap(t *testing.T) {
 	stage(t, func(s scene) {
 		largest := fmt.Sprint(int64(math.MaxInt64))
 		heal := s.cutOff(ap)
@@ -179,7 +179,7 @@ func TestConcurrentIncrementsCanWrap(t *testing.T) {
 		near.gets(causal, "INCR n", "ERR")
 		s.visit(us).gets(causal, "INCR n", "1")
 		heal()
-		s.settlesOn("GET n", fmt.Sprint(int64(math.MinInt64)))
+		s.settlesOn("GET n", fmt.Sprint(uint64(math.MaxInt64)+1))
 	})
 }
 

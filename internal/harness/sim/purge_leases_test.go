@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // The struck region's weaker writes are unsent, and are made again as it returns. They have seen none of the later SETs.
@@ -73,6 +71,5 @@ func TestAPurgeLeavesAFieldTheStrongTTLThatWasNotLost(t *testing.T) {
 
 func TestAPurgeLeavesAFieldAStrongTTLThatWasRenewedSince(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "X12", "HEXISTS cart cup")
 	stageWith(t, 1, fullSize, func(s scene) { purgeBesideARefill(s, true, 1) })
 }

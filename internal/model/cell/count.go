@@ -5,8 +5,6 @@ import (
 	"math/big"
 	"math/bits"
 	"strconv"
-
-	"github.com/quayside/tidemark/internal/model/wire"
 )
 
 // Concurrent increments can each fit in 64 bits though their sum does not, and so can one origin's running total. So totals
@@ -90,25 +88,10 @@ func (c Cell) Add(by Author, change int64) Cell {
 		return Cell{tallies: []tally{own}}
 	}
 	own := c.ownTally(by, carrying)
+	if !own.live() {
+		own.joined = c.counted() && !c.present
+	}
 	amount, carry := own.total.wide().plus(widen(change)).split()
 	own.total = sum{stamp: by.Stamp, amount: amount, carry: carry}
 	return Cell{tallies: []tally{own}}
 }
-
-// eachSum visits all of a tally's totals.
-func (t *tally) eachSum(visit func(*sum)) {
-	visit(&t.total)
-	visit(&t.reset)
-	for index := range t.steps.list() {
-		visit(&t.steps.sums[index])
-	}
-}
-
-func (t *tally) carries() (found bool) {
-	t.eachSum(func(s *sum) { found = found || s.carry != 0 })
-	return found
-}
-
-func (t *tally) encodeCarries(w *wire.Writer) { t.eachSum(func(s *sum) { w.Int(s.carry) }) }
-
-func (t *tally) decodeCarries(r *wire.Reader) { t.eachSum(func(s *sum) { s.carry = r.Int() }) }

@@ -74,12 +74,18 @@ func (t *tally) hiddenThrough(from *Stamps) sum {
 	if t.total.stamp < from[t.origin] {
 		return t.total
 	}
-	for _, step := range t.steps.list() {
-		if step.stamp < from[t.origin] {
-			return step
+	hidden := t.reset
+	for _, split := range t.splits.list() {
+		if split.stamp < from[t.origin] {
+			hidden = hidden.later(split)
 		}
 	}
-	return t.reset
+	for _, step := range t.steps.list() {
+		if step.stamp < from[t.origin] {
+			return hidden.later(step)
+		}
+	}
+	return hidden
 }
 
 // Before returns the write that retracts what is hidden of a cell. It is zero if nothing is.
@@ -90,7 +96,7 @@ func (c Cell) Before(from *Stamps) (tombstone Cell) {
 	for _, t := range c.tallies {
 		if hidden := t.hiddenThrough(from); hidden.stamp > t.reset.stamp {
 			t.reset = hidden
-			t.steps = t.steps.after(hidden.stamp)
+			t.steps, t.splits = t.steps.after(hidden.stamp), t.splits.after(hidden.stamp)
 			tombstone.tallies = append(tombstone.tallies, t)
 		}
 	}
@@ -126,7 +132,7 @@ func (c *Cell) Shows(from *Stamps) bool {
 	return shows
 }
 
-// eachLive visits the writes that have not been removed, shown or not. Of a tally it visits each step, and the total.
+// eachLive visits the writes that have not been removed, shown or not. Of a tally it visits the total, and each step and split.
 func (c *Cell) eachLive(visit func(Origin, hlc.Timestamp)) {
 	if c.present && c.origin <= Strong {
 		visit(c.origin, c.stamp)
@@ -136,6 +142,9 @@ func (c *Cell) eachLive(visit func(Origin, hlc.Timestamp)) {
 			visit(t.origin, t.total.stamp)
 			for _, step := range t.steps.list() {
 				visit(t.origin, step.stamp)
+			}
+			for _, split := range t.splits.list() {
+				visit(t.origin, min(split.stamp, t.total.stamp))
 			}
 		}
 	}

@@ -20,6 +20,7 @@ const (
 	hasDeletion = 1 << 24
 	hasSince    = 1 << 25
 	hasLeasing  = 1 << 26
+	isWindow    = 1 << 30
 )
 
 func (l *leases) mask() (mask uint64) {
@@ -40,6 +41,9 @@ func (l *leases) mask() (mask uint64) {
 		}
 		if l.choices[origin].leasing != 0 {
 			mask |= hasLeasing << origin
+		}
+		if l.choices[origin].window {
+			mask |= isWindow << origin
 		}
 	}
 	note(isRuled, l.ruled)
@@ -157,7 +161,7 @@ func decodeLeases(r *wire.Reader) *leases {
 	for origin := range Strong + 1 {
 		if mask&(hasChoice<<origin) != 0 {
 			stamp := r.ShortStamp()
-			l.choices[origin] = choice{stamp: stamp, until: decodeNear(r, stamp), from: decodeStamps(r, stamp)}
+			l.choices[origin] = choice{stamp: stamp, until: decodeNear(r, stamp), from: decodeStamps(r, stamp), window: mask&(isWindow<<origin) != 0}
 		}
 		if mask&(hasLeasing<<origin) != 0 {
 			l.choices[origin].leasing = Origins(r.Byte())
@@ -166,7 +170,7 @@ func decodeLeases(r *wire.Reader) *leases {
 			l.additions[origin] = decodeAddition(r)
 		}
 		if mask&(hasEarlier<<origin) != 0 {
-			l.additions[origin].earlier = decodeEarlier(r, mostEarlier)
+			l.additions[origin].earlier = decodeEarlier(r, MostParts-1)
 		}
 		if mask&(hasRuling<<origin) != 0 {
 			l.rulings[origin] = decodeRuling(r)

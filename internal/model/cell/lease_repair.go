@@ -157,8 +157,9 @@ func (c Cell) Rebased(by Author, held Cell, found Found, follows func(Origin, hl
 	if added.stamp != 0 && !makesKey && !s.hasTermsOf(added) {
 		again := held.Adding(by, found).leases.additions[by.Origin]
 		added.from = min(added.from, again.from)
-		// The choice that it repeated may have been replaced since, and not lost. That is so if it was no strong one, or the others name it.
-		replacedSince := !follows(Strong, added.knew) || slices.Contains(s.replaced[:], added.knew)
+		// The choice that it repeated may have been replaced since, and not lost. That is so if it was no strong one, if the
+		// others name it, or if it is older than all that were lost.
+		replacedSince := added.knew < found.LostFrom || !follows(Strong, added.knew) || slices.Contains(s.replaced[:], added.knew)
 		switch {
 		case found.Ruled && added.until != hlc.Never && replacedSince:
 		case again.until >= added.until:
@@ -207,6 +208,23 @@ func (c *Cell) LastStrongLifetime() hlc.Timestamp {
 		last = max(last, c.deadline.stamp)
 	}
 	return last
+}
+
+// StrongDeadlineUnknownTo returns the stamp of the first strong deadline in a plain cell that held neither has nor names as replaced, or hlc.Never.
+func (c *Cell) StrongDeadlineUnknownTo(held *Cell) hlc.Timestamp {
+	first, known := hlc.Never, held.leases.orZero()
+	note := func(stamp hlc.Timestamp) {
+		if stamp != known.choices[Strong].stamp && stamp != known.replaced[Strong] && held.deadline.compareWrite(stamp, Strong) != 0 {
+			first = min(first, stamp)
+		}
+	}
+	if chosen := &c.leases.orZero().choices[Strong]; chosen.stamp != 0 && chosen.until != hlc.Never {
+		note(chosen.stamp)
+	}
+	if c.deadline.origin == Strong && c.deadline.uncleared() {
+		note(c.deadline.stamp)
+	}
+	return first
 }
 
 // StepForLostReset returns an increment that has lost its reset to a purge, with a step in its place. Original is the increment as it

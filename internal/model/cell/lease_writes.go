@@ -14,12 +14,16 @@ type Found struct {
 	Shown, Unleased bool
 	// Hidden means that it has hidden writes which this one leaves.
 	Hidden bool
+	// Count means that it shows no element, and that the write adds none.
+	Count bool
 	// Horizon is the time up to which its table may have dropped tombstones.
 	Horizon hlc.Timestamp
 	// Ruled means that its log is at version.Sixth.
 	Ruled bool
 	// Own is only for Adding, if the cell MayHaveUnleased. No live write of the same origin is later.
 	Own hlc.Timestamp
+	// LostFrom is only for Rebased. No deadline that was chosen before it has been given up.
+	LostFrom hlc.Timestamp
 	// Seen has stamps up to which the key has had every write of each origin. Any of them may be left out.
 	Seen Stamps
 }
@@ -59,6 +63,8 @@ func (c *Cell) Adding(by Author, found Found) Cell {
 		added.from = min(added.from, cover.Leased[by.Origin])
 		if found.Unleased {
 			added.from = min(added.from, cover.From[by.Origin])
+		} else if found.Ruled && s.onlyMovesOn(by.Origin, &added) {
+			added.from = s.coversFrom(&s.additions[by.Origin])
 		}
 	} else {
 		added.knew = deleted + 1
@@ -77,12 +83,24 @@ func (c *Cell) Adding(by Author, found Found) Cell {
 	if found.Ruled {
 		written.ruled = by.Stamp
 	}
-	if found.Ruled && written.replaced[by.Origin] < max(s.additions[by.Origin].stamp, 1) {
+	windowed := false
+	if found.Ruled && found.Shown && found.Count && added.until == hlc.Never {
+		added, windowed = s.withinWindow(c, &cover, by.Origin, added)
+	}
+	if found.Ruled && !windowed && written.replaced[by.Origin] < max(s.additions[by.Origin].stamp, 1) {
 		added.earlier = s.outlasting(by.Origin, &added, found.Own)
 	}
 	written.additions[by.Origin] = added
 	written.disposal = c.disposalAfter(by.Stamp, &cover, found)
 	return Cell{leases: written.stored()}
+}
+
+// onlyMovesOn reports whether an addition repeats its origin's last, whose earlier terms answer for all that the origin shows from
+// before that. Those writes then keep their own deadlines, as the parts of a restored key must.
+func (s *standing) onlyMovesOn(origin Origin, next *addition) bool {
+	last := &s.additions[origin]
+	repeats := last.until == next.until && last.knew == next.knew && s.coversFrom(last) != hlc.Never
+	return repeats && last.earlier != nil && s.additionFrom(origin) <= next.from
 }
 
 // lastRemoval returns the stamp up to which a key that has no choice running ignores chosen deadlines. It takes no notice of
@@ -126,13 +144,15 @@ func (s *standing) outlasting(origin Origin, next *addition, unleased hlc.Timest
 			kept = append(kept, added)
 		}
 	}
+	terms := 0
 	for added := range s.terms(origin) {
 		consider(*added)
+		terms++
 	}
 	if unleased > s.latest(origin) {
 		consider(addition{stamp: unleased, until: hlc.Never, from: s.latest(origin) + 1})
 	}
-	if len(kept) > mostEarlier { // each of two gets the more that either had
+	if len(kept) > max(mostEarlier, terms-1) { // each of two gets the more that either had
 		first, second := kept[0], kept[1]
 		kept[1] = addition{stamp: first.stamp, until: max(first.until, second.until), from: min(first.from, second.from), knew: min(first.knew, second.knew)}
 		kept = kept[1:]
@@ -189,6 +209,7 @@ func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 	if found.Ruled {
 		began = min(began, s.deletion.ofDeadline)
 		chosen.leasing = s.leasing()
+		chosen.window = found.Count && until != hlc.Never && s.opensWindow(c, &cover, by.Stamp)
 	}
 	for origin, from := range cover.From {
 		chosen.from[origin] = max(from, began)
@@ -206,8 +227,8 @@ func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 	return Cell{leases: written.stored()}
 }
 
-// MostParts is how many deadlines one origin's writes to a key can have.
-const MostParts = mostEarlier + 1
+// MostParts is how many deadlines one origin's writes to a key can be restored with. It is more than concurrent writes can leave in all four logs.
+const MostParts = 32
 
 // Stretch is an origin's writes up to a stamp, and since the stretch before, with their deadline.
 type Stretch struct{ Through, Until hlc.Timestamp }

@@ -68,7 +68,8 @@ func (t *tally) follows(other *tally) bool {
 
 // addedBytes is what a tally of the kind adding takes beyond tallyBytes. A reset does not make it more.
 func (t *tally) addedBytes() int {
-	return (2 + len(t.steps.list())) * (incrementsBytes + max(t.total.added().total.longBytes(), t.reset.added().total.longBytes()))
+	sums := 2 + len(t.steps.list()) + len(t.splits.list())
+	return sums * (incrementsBytes + max(t.total.added().total.longBytes(), t.reset.added().total.longBytes()))
 }
 
 func (c Cell) scored() bool { return len(c.tallies) > 0 && !c.tallies[0].kind.counts() }

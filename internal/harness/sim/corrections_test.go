@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestIncrementsFromBeforeAnUnheardDeadlineStopCounting(t *testing.T) {
+	t.Parallel()
+	for _, count := range []struct{ name, add, read string }{
+		{"count", "INCRBY k ", "GET k"}, {"field", "HINCRBY k f ", "HGET k f"},
+	} {
+		t.Run(count.name, func(t *testing.T) {
+			t.Parallel()
+			stageWith(t, 1, fullSize, func(s scene) {
+				s.Sleep(4 * time.Second)
+				near, far := s.visit(us), s.visit(ap)
+				near.gets(causal, count.add+"1", "1")
+				s.Sleep(2 * time.Second)
+				heal := s.isolate(s.in(ap)...)
+				near.gets(causal, "EXPIRE k 2", "1")
+				far.gets(causal, count.add+"10", "11")
+				s.Sleep(3 * time.Second)
+				far.gets(causal, count.add+"100", "111")
+				heal()
+				s.settlesOn(count.read, "100")
+				s.Sleep(30 * time.Second)
+				s.settlesOn(count.read, "100")
+				s.settlesOn("TTL k", "-1")
+			})
+		})
+	}
+}
+
+// The cut falls between the limiter's INCR and its EXPIRE.
+func TestARateLimiterWhoseTTLWasCutOffGetsOneMoreWindow(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		near, far := s.visit(us), s.visit(ap)
+		near.gets(causal, "INCR tries", "1")
+		s.Sleep(300 * time.Millisecond)
+		heal := s.isolate(s.in(ap)...)
+		near.gets(causal, "EXPIRE tries 5", "1")
+		s.Sleep(8 * time.Second)
+		far.gets(causal, "INCR tries", "2")
+		heal()
+		s.settlesOn("GET tries", "1")
+		s.Sleep(5 * time.Second)
+		s.settlesOn("GET tries", "nil")
+	})
+}
