@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // region is three nodes, each with a throttle for each shard, in front of one queue. As on a real node, a refusal
@@ -178,9 +176,7 @@ func TestAFloodBesideADelayIsShedAndWhatFollowsIsServed(t *testing.T) {
 		r.offer(2, 15*time.Second)
 		// Beside a delay the limit swings widely, since each change takes long to show.
 		leastUse := 0.9
-		if delay >= time.Second {
-			leastUse = 0.5 // TestAFloodBesideALongDelayKeepsTheQueueBusy has the floor that is owed
-		} else if delay > 0 {
+		if delay > 0 {
 			leastUse = 0.7
 		}
 		if s := r.offer(2, 10*time.Second); s.used < leastUse || s.queued > r.longestQueue()+delay {
@@ -191,7 +187,6 @@ func TestAFloodBesideADelayIsShedAndWhatFollowsIsServed(t *testing.T) {
 }
 
 func TestAFloodBesideALongDelayKeepsTheQueueBusy(t *testing.T) {
-	known.Bug(t, "V40", "the queue worked for")
 	r := newRegion(Strong, 1, uint64(time.Second))
 	r.trip = 80 * time.Millisecond
 	r.offer(0.4, 2*time.Second)

@@ -82,6 +82,8 @@ type Throttle struct {
 	briefUntil time.Duration
 	// retrial means that Reconsider began the brief trials, in a flood.
 	retrial bool
+	// doubted is the delay that Reconsider has forgotten, until it has been found again or disproved.
+	doubted doubt
 	raised  raise
 	// probationUntil follows a trial that opened the throttle. If a queue builds up by then, there is a flood after all.
 	probationUntil time.Duration
@@ -112,6 +114,12 @@ type trial struct {
 
 // raise says when a trial first raised the base, and from what. It is zero if none has.
 type raise struct{ at, from time.Duration }
+
+// doubt is a base, and the limit that there was beside it. It is zero if there is none.
+type doubt struct {
+	base  time.Duration
+	level float64
+}
 
 // New returns an open throttle.
 func New(kind Kind) Throttle { return Throttle{kind: kind, places: places{byUser: Tally{}}} }
@@ -235,6 +243,7 @@ func (t *Throttle) queueGrows() bool {
 
 func (t *Throttle) open(now time.Duration) {
 	t.limit = 0
+	t.doubted = doubt{}
 	t.briefUntil = 0
 	t.regaining = false
 	t.slowRun = streak{}
@@ -251,6 +260,10 @@ func (t *Throttle) adjust(took, now time.Duration) {
 	}
 	t.mean = took
 	t.base = min(t.base, (t.base+took)/2)
+	if t.findsDelayAgain(took) {
+		t.regain(min(took, t.doubted.base), now)
+		return
+	}
 	if t.cutsGainNothing(took, now) {
 		t.takeForDelay(took, now)
 		return
@@ -293,6 +306,31 @@ func (t *Throttle) cutsGainNothing(took, now time.Duration) bool {
 	return deep && (brief || (now-t.trial.beganAt > drainTime && t.trial.rounds > 1))
 }
 
+// findsDelayAgain reports whether answers take as long as the doubted base, though the limit has been halved.
+// Had a queue made up much of that base, they would now be quicker. To cut further would only leave the queue idle for more rounds.
+func (t *Throttle) findsDelayAgain(took time.Duration) bool {
+	change := float64(took)/float64(max(t.doubted.base, 1)) - 1
+	if change < -noise {
+		t.doubted = doubt{}
+	}
+	return t.limit <= t.doubted.level*mostCut && change < noise
+}
+
+// regain takes a time for that with no queue, and has the limit double in each round until a queue shows.
+func (t *Throttle) regain(base, now time.Duration) {
+	if t.raised.at == 0 {
+		t.raised = raise{at: now, from: t.base}
+	}
+	t.base = base
+	if t.Starved {
+		t.base = min(base, t.kind.slow)
+	}
+	t.regaining = true
+	t.briefUntil = 0
+	t.doubted = doubt{}
+	t.round = round{beganAt: now}
+}
+
 // takeForDelay gives the limit back.
 //
 // Trials end in floods too, and to open would then lengthen the queue. So the limit only doubles in each round until a
@@ -300,16 +338,7 @@ func (t *Throttle) cutsGainNothing(took, now time.Duration) bool {
 func (t *Throttle) takeForDelay(took, now time.Duration) {
 	const latencies = 3 // for a new queue to form, and to show in answers
 	brief := now < t.briefUntil
-	if t.raised.at == 0 {
-		t.raised = raise{at: now, from: t.base}
-	}
-	t.base = took
-	if t.Starved {
-		t.base = min(took, t.kind.slow)
-	}
-	t.regaining = true
-	t.briefUntil = 0
-	t.round = round{beganAt: now}
+	t.regain(took, now)
 	if mayOpen := (brief && !t.retrial) || (!brief && took > t.kind.slow); mayOpen && !t.Starved {
 		t.probationUntil = now + drainTime + latencies*took
 		t.open(now)
@@ -329,6 +358,7 @@ func (t *Throttle) Reconsider(flooded bool, now time.Duration) {
 	if t.raised.at == 0 || now-t.raised.at < latencies*t.base || (!refusing && !flooded) {
 		return
 	}
+	t.doubted = doubt{t.base, t.limit}
 	t.base = min(t.base, t.raised.from)
 	t.raised = raise{}
 	t.regaining = false
