@@ -37,7 +37,25 @@ half as fast would count as stalled and refuse requests. A profile now has no pa
 | Stop inside an entry | See [C3](C3-effort-of-an-entry.md): checkpoints, snapshots and reads would all have to know of half an entry |
 | Keep the heartbeats going meanwhile | Reasoned. For the lane's other shards the election is the remedy: their clients would otherwise wait for the stalled leader |
 
-**Tests.** `TestTheLengthOfAKeyDoesNotMultiplyItsCheckpoints`, `TestADiskThatIsOnlyBehindIsNotSaidToBeOutOfSpace` and
+**A second attempt** aimed at 100 ms for each entry, and reached that only for the reclaim.
+
+- The key's rows are now [fetched off the lane](N19-core-read-large-keys.md), and once, where a `DEL` read them twice.
+- From version 6 a reclaim or a disposal destroys 8,192 elements at a time, since nobody can see those. A quiet key waits for the horizon between steps, so the widest takes eight waits to go.
+- Lists and buffers are made at their full size, and a wide merge finds each fetched row beside the last.
+
+`go test ./internal/core/regional -run '^$' -bench WidestKey` times each entry, with the rows already fetched. These are two alternate runs on a crowded machine.
+
+| entry | before | after |
+| --- | --- | --- |
+| `DEL` | 496 and 474 ms | 281 and 317 ms |
+| the mark of its expiry | 200 and 188 ms | 157 and 163 ms |
+| its reclaim | 297 and 287 ms | 61 and 49 ms for each step |
+
+What remains is about 4 µs for each member, spread over a dozen parts: two digests, two score rows, the tombstone, its place in the stream and in the queue of deletions. No tuning of those gives another factor of three.
+To hide the key with a lease, and destroy it in steps, was reasoned about. A concurrent lease would show the members again, and the mark must remove every score row anyway.
+To build the emptied key on another thread would work, but needs a second path for a local write, a revealed one, an offer and a publication. It was not built.
+
+**Tests.** `TestAWideKeyThatHasExpiredGoesInSteps` is for the steps. `TestTheLengthOfAKeyDoesNotMultiplyItsCheckpoints`, `TestADiskThatIsOnlyBehindIsNotSaidToBeOutOfSpace` and
 `TestALaneRestsBetweenTheStepsOfAStrongWriteToAWideKey` failed before. `TestStemsChangeNothingButTheMemoryOfABatch` is for the fix's own danger.
 `TestEmptyingTheWidestKeyTakesNoMoreThanAnEntrysEffort` shows what is open.
 

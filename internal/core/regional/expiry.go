@@ -133,13 +133,17 @@ func (m *Machine) applyReclaim(r *wire.Reader) {
 
 func (m *Machine) reclaimKey(record *table.Record, key []byte, through hlc.Timestamp) (changed bool) {
 	if record.Vector().Latest() <= through {
-		return m.commitOwn(record, key, evaluate.Reclaim(record))
+		parts := evaluate.Reclaim(record)
+		if record.Leased() {
+			parts = evaluate.FirstStep(parts, m.version)
+		}
+		return m.commitOwn(record, key, parts)
 	}
 	if !record.Leased() {
 		return false
 	}
 	stamp := m.streams.author(record.Vector()).Stamp
-	step := cell.Delta{Key: key, Parts: evaluate.Dispose(record, through, stamp, m.version)}
+	step := cell.Delta{Key: key, Parts: evaluate.FirstStep(evaluate.Dispose(record, through, stamp, m.version), m.version)}
 	m.commit(record, step, receipt{}, stamp, hlc.Vector{})
 	return len(step.Parts) > 0
 }

@@ -1,6 +1,8 @@
 package regional
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
@@ -54,6 +56,9 @@ func (s *streams) appendOwn(stamp hlc.Timestamp, past hlc.Vector, delta cell.Del
 	s.noteRevealed(s.region, stamp, own.Number)
 
 	s.scratch.Bytes = s.scratch.Bytes[:0]
+	if len(delta.Parts) > mostInDeletion {
+		s.scratch.Bytes = slices.Grow(s.scratch.Bytes, table.SizeOf(delta.Parts...)*9/8)
+	}
 	streamed{own.Number, vector}.encode(&s.scratch)
 	delta.Encode(&s.scratch)
 	answered.encode(&s.scratch)

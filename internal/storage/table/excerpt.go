@@ -23,6 +23,7 @@ type excerpt struct {
 type run struct {
 	start, end string
 	rows       []element
+	searched   int
 }
 
 // excerpt returns nil if there is none, as for any record from TryRead.
@@ -45,9 +46,9 @@ func (e *excerpt) find(name string) (row []byte, known bool) {
 	if within == nil {
 		return nil, false
 	}
-	index, found := slices.BinarySearchFunc(within.rows, name, compareToName)
-	if found {
-		row = within.rows[index].row
+	var found bool
+	if within.searched, found = searchNear(within.rows, within.searched, name); found {
+		row = within.rows[within.searched].row
 	}
 	return row, true
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unsafe"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -27,7 +28,9 @@ type holes struct {
 	samples []string
 }
 
-func checksumOf(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
+func checksumOf(name string) uint32 {
+	return crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(name), len(name)))
+}
 
 // isSample goes by the name, since a count of removals could fall into step with a client's pattern.
 func isSample(name string) bool { return checksumOf(name)%removalsPerSample == 0 }

@@ -37,7 +37,7 @@ func (l *lookahead) find(r *Record, name string) (row []byte, found bool) {
 // LookAhead reads some cells in one pass over the disk, if they are many, so that Cell need not wait for each.
 // It changes no answer, and no Effort.
 func (r *Record) LookAhead(count int, nameOf func(index int) string) {
-	if count < manyNames || r.peeking || r.knownFrom == "" {
+	if count < manyNames || r.peeking || r.knownFrom == "" || r.excerpt().hasUpTo(scoreRows) {
 		return
 	}
 	var wanted []element

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
@@ -34,6 +35,9 @@ func (r *Record) recountShown(next cell.Cover) {
 		recounted.countShown(part.Name, &part.Cell, 1)
 		member := strings.HasPrefix(part.Name, SortedMembers)
 		if (member || surveyed != nil) && !previous.SortsCellAlike(&next, &part.Cell) {
+			if len(moved) == manyNames {
+				moved = slices.Grow(moved, r.LiveElements())
+			}
 			moved = append(moved, cell.Part{Name: strings.Clone(part.Name), Cell: part.Cell})
 			if member {
 				members++
