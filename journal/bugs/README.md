@@ -532,7 +532,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [G4: A damaged state that was given up could take the rows of a broken-off download](G4-given-up-state-took-a-downloads-rows.md)
 - [S5: A round of erasure began again at each restart, and waited for replies that held no value](S5-erasure-began-again.md)
 - [S25: ZCOUNT in a script stopped every node](S25-removed-scores.md)
-- [V40: A flood beside a long delay is shed too deeply](V40-flood-beside-a-delay.md)
+- [V40: a flood beside a delay of a second was shed too deeply](V40-flood-beside-a-delay.md)
 - [R20: Some writes stay lost though their disks return (open)](R20-writes-that-stay-out.md)
 - [R21: A lost `SET` returns over a later `SET` and `DEL` (open)](R21-lost-set-returns-over-a-del.md)
 - [R100: `trust-disks` does not bring back writes after the clocks were off (open)](R100-word-brings-back-no-writes.md)
