@@ -12,7 +12,8 @@ import (
 // such a shard out while the others flow, as far as some request needs, and until it has caught up again.
 //
 // That is safe because no replica takes the frontier's word for its own shard: it answers a token only
-// if it has itself received all that the token may name.
+// if it has itself received all that the token may name. But PARTIAL cuts a token down, and does without the shards that
+// seem to have stopped. So of a region that is split, only one side passes the other's shards (peers.MayPassShards).
 //
 // A shard that has stopped only in the origin is left out only on an operator's word (topology.Release). Any of its keys may have a write that only the stopped
 // machines hold, so it would have to refuse here everyone who had seen the origin's later writes, and it
@@ -85,6 +86,7 @@ func (t *Tracker) hearFlowing(shard topology.ShardID, origins Origins) {
 
 // findStopped decides which shards to leave out. Only an aggregator hears of them all.
 func (t *Tracker) findStopped(aggregating bool) {
+	mayPass := aggregating && t.peers.MayPassShards()
 	for _, origin := range t.region.Others() {
 		f := &t.flows[origin]
 		if !aggregating {
@@ -96,7 +98,7 @@ func (t *Tracker) findStopped(aggregating bool) {
 			silent := f.flowing.outlasts(one.at)
 			closed := t.shards[shard][origin]
 			trailing := closed.Add(rejoinWithin) < t.frontier[origin]
-			stopped := aggregating && (silent || t.released(shard, origin) || (one.stopped && trailing))
+			stopped := aggregating && t.released(shard, origin) || mayPass && (silent || one.stopped && trailing)
 			t.stale = t.stale || stopped != one.stopped
 			one.stopped = stopped
 		}

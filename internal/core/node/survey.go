@@ -28,7 +28,7 @@ func (n *Node) serveSurvey(request *command.Request, done func(command.Response)
 }
 
 func (n *Node) mayWorkUnheard(id topology.NodeID) bool {
-	return !n.hears(id) && (n.Peers.SeemedIsolatedWithin(failoverTime) || n.Peers.HeardOfBySomebody(id))
+	return !n.hears(id) && !n.Peers.GoneForAll(id)
 }
 
 // isLastHolder reports whether this node's replica has lacked a majority for well over a failover.

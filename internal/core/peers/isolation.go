@@ -7,7 +7,8 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// This file judges which nodes clients should be steered away from. That is only advice, though a survey goes by it too (node/survey.go).
+// This file judges which nodes clients should be steered away from. That is only advice.
+// It also says which side of a split region may go on without the other's shards, on which PARTIAL depends.
 
 // lostAfter outlasts an election, and the silence with which a lag of a second or two begins.
 const lostAfter = 3 * time.Second
@@ -83,7 +84,37 @@ func (p *knowledge) lostAbroadToo(ids []topology.NodeID, hears func(topology.Nod
 	return hearsAbroad
 }
 
-// HeardOfBySomebody reports whether a node that this one hears, in any region, is linked with another.
-func (p *knowledge) HeardOfBySomebody(id topology.NodeID) bool {
-	return slices.ContainsFunc(p.neighbours, func(witness topology.NodeID) bool { return p.Alive(witness) && p.all[witness].links.has(id) })
+// MayPassShards reports whether this node's side of its region may show writes that the shards which it cannot hear lack.
+// No node on another side then finds this one to be GoneForAll: either that side is no majority, or it hears of this one from abroad.
+func (p *knowledge) MayPassShards() bool { return p.marginAtHome() >= 0 || p.HearsEveryRegion() }
+
+// GoneForAll reports whether a node of this region is dead, or else on a side of it that may not pass shards.
+func (p *knowledge) GoneForAll(id topology.NodeID) bool {
+	hearsAbroad := false
+	for _, witness := range p.neighbours {
+		if p.hearsOf(witness) {
+			if witness == id || p.all[witness].links.has(id) {
+				return false
+			}
+			hearsAbroad = hearsAbroad || !p.Near(witness)
+		}
+	}
+	return hearsAbroad && p.marginAtHome() > 0
+}
+
+func (p *knowledge) hearsOf(id topology.NodeID) bool { return p.Alive(id) || p.Dozing(id) }
+
+// marginAtHome is by how many the nodes of this region that are heard outnumber the silent ones.
+func (p *knowledge) marginAtHome() int {
+	margin := 1
+	for _, id := range p.neighbours {
+		switch {
+		case !p.Near(id):
+		case p.hearsOf(id):
+			margin++
+		case !p.cluster.Nodes[id].Dead:
+			margin--
+		}
+	}
+	return margin
 }
