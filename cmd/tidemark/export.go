@@ -12,6 +12,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/ops/exporter"
 	"github.com/quayside/tidemark/internal/ops/record"
+	"github.com/quayside/tidemark/internal/sys/terminal"
 )
 
 // standardStream is the file name that stands for standard input or output.
@@ -80,7 +81,7 @@ func addPrefixFlag(command *cobra.Command, selection *record.Selection) {
 }
 
 func newReport(command *cobra.Command) *record.Report {
-	return &record.Report{Log: log.New(command.ErrOrStderr(), "", log.Ltime).Printf}
+	return &record.Report{Log: log.New(terminal.Escaping{To: command.ErrOrStderr()}, "", log.Ltime).Printf}
 }
 
 // withProgress describes an export or import while it runs, and at its end. It fails if anything was not carried.

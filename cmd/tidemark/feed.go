@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quayside/tidemark/internal/model/sampler"
 	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
@@ -31,7 +32,7 @@ func newFeedCommand() *cobra.Command {
 func listFeed(ctx context.Context, mover *admin.Mover, _ *clusterFlags, _ []string) error {
 	listed, err := mover.Feed(ctx)
 	for _, prefix := range listed {
-		fmt.Fprintln(mover.Progress, prefix)
+		fmt.Fprintln(mover.Progress, sampler.Key(prefix))
 	}
 	return err
 }

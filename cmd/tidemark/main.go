@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quayside/tidemark/internal/sys/terminal"
 	"github.com/quayside/tidemark/internal/sys/tuning"
 )
 
@@ -61,7 +62,7 @@ func main() {
 	context.AfterFunc(ctx, restoreSignals)
 	if err := root.ExecuteContext(ctx); err != nil {
 		if err != errLogged {
-			fmt.Fprintln(os.Stderr, "tidemark:", err)
+			fmt.Fprintln(terminal.Escaping{To: os.Stderr}, "tidemark:", err)
 		}
 		os.Exit(1)
 	}

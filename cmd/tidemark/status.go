@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/sys/terminal"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -26,7 +27,7 @@ is 0 only if the cluster is healthy. A warning does not count against that.`,
 			}
 			overview := admin.Summarize(admin.Survey(command.Context(), members))
 			if asJSON {
-				encoder := json.NewEncoder(command.OutOrStdout())
+				encoder := json.NewEncoder(terminal.Escaping{To: command.OutOrStdout()})
 				encoder.SetIndent("", "  ")
 				err = encoder.Encode(overview)
 			} else {

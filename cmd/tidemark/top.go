@@ -13,6 +13,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/ops/top"
+	"github.com/quayside/tidemark/internal/sys/terminal"
 )
 
 func newTopCommand() *cobra.Command {
@@ -40,7 +41,7 @@ named and left out. docs/monitoring.md explains the figures.`,
 			case view.Nodes == 0 && len(view.Missing) > 0:
 				return fmt.Errorf("no node gave its figures; %s: %s", view.Missing[0].Node, view.Missing[0].Why)
 			case asJSON:
-				encoder := json.NewEncoder(command.OutOrStdout())
+				encoder := json.NewEncoder(terminal.Escaping{To: command.OutOrStdout()})
 				encoder.SetIndent("", "  ")
 				return encoder.Encode(view.Cut(rows))
 			case once || !term.IsTerminal(int(os.Stdout.Fd())):

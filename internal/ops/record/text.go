@@ -7,6 +7,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/quayside/tidemark/internal/sys/terminal"
 )
 
 // Text is any bytes. In JSON it is a string if those are UTF-8, and otherwise {"base64":"..."}.
@@ -19,8 +21,8 @@ func (t Text) MarshalJSON() ([]byte, error) { return appendText(nil, string(t)),
 
 func appendText(line []byte, text string) []byte {
 	if utf8.ValidString(text) {
-		line, _ = jsontext.AppendQuote(line, text) // it fails only for what is not UTF-8
-		return line
+		quoted, _ := jsontext.AppendQuote(line, text) // it fails only for what is not UTF-8
+		return terminal.Escape(quoted, len(line))
 	}
 	line = append(line, `{"base64":"`...)
 	line = base64.StdEncoding.AppendEncode(line, []byte(text))
