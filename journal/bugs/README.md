@@ -169,11 +169,12 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [X8: A SET after the DEL of a TTL kept the last life's increments](X8-set-kept-the-last-life.md)
 - [X9: A field that was told its key's TTL stayed for good](X9-told-field-lost-its-ttl.md)
 - [X10: Writes that a PERSIST had kept went at a later write](X10-returned-writes-went-again.md)
-- [X11: A strong field that races a removal can lose its TTL](X11-strong-field-that-raced-twice.md)
+- [X11: A strong field that raced a removal lost its TTL](X11-strong-field-that-raced-twice.md)
 - [X12: A purge took the TTL off a field, though that TTL was not lost](X12-purge-took-a-fields-ttl.md)
 - [N5: A watched transaction overwrote a weaker SET that overtook it](N5-watch-overtaken.md)
 - [X100: Increments that overflowed only together wrapped round](X100-count-wrapped-round.md)
 - [X101: A rate limiter's count never expired](X101-limiter-never-expired.md)
+- [X102: A key that is extended at the last moment seems to expire elsewhere (open)](X102-extension-at-the-last-moment.md)
 - [N7: Expired increments went on counting](N7-expired-increments-count.md)
 - [N8a: An addition to a restored key gave all of its parts the longest lifetime](N8a-restored-parts-join.md)
 - [X1: A restarted region expired keys that had been extended while it was down](X1-restarted-region-expired-keys.md)

@@ -15,3 +15,11 @@ give the same answer in both.
 | `ap` keeps the key, or refuses to read it, until the heal | Nothing would expire in a cut (P90), or its clients would not be served (P10). |
 
 **Test.** `TestAKeyThatAReaderFoundExpiredStaysGoneAfterAHeal` is marked as a known bug.
+
+## A second reading
+
+The argument holds in a cut. It does not hold with no fault, which is now [a bug of its own](X102-extension-at-the-last-moment.md).
+
+Two more things follow such a return, and neither is forced. What `ap` added meanwhile goes at the extension's deadline, and a `DEL` in `ap` that answered 0 removes the extended key.
+An addition that makes a key could ignore every choice from before it, and a `DEL` could leave what is hidden. But both are kept, as merge rules, because they leave what one server would hold after the same commands at the same times.
+The alternatives would keep part of a session for good, and undo a logout.

@@ -60,3 +60,18 @@ func TestAWindowTakesNothingFromAPersistThatItHadNotSeen(t *testing.T) {
 	p.do(ap, request{})
 	p.wantAtLast(t, first, late)
 }
+
+// The first strong field is removed, or overwritten, before the DEL that races the second.
+func TestAStrongFieldKeepsItsTTLThoughAnEarlierOneRacedTheExpire(t *testing.T) {
+	for _, taking := range []verb{remove, put} {
+		p := newPlay(keytype.Hash)
+		p.hset(us, "old")
+		p.hset(strong, "hat")
+		p.expire(us, 20)
+		p.heal()
+		p.hset(strong, "cup")
+		p.do(us, request{verb: taking, name: "hat"})
+		p.del(us)
+		p.wantAtLast(t)
+	}
+}

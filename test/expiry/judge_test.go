@@ -341,14 +341,15 @@ func (j *judge) mustSplit(w, next, r *deed) bool {
 	return r.origin != strong && r.verb != correct && !j.upgrading && w.ruled && j.knowsAny(r, between)
 }
 
-// accountedFor reports whether a reader has a request that says that it saw a write with no lease. A DEL or a refill does, but of
-// a strong write only a DEL that found it there, or the key's first choice.
+// accountedFor reports whether a reader has a request that says that it saw a write with no lease. A DEL or a refill does.
+// Of a strong write the key's first choice does too, but a DEL that did not find it there needs a region's correction.
 func (j *judge) accountedFor(w, reader *deed) bool {
+	corrected := w.origin != strong || (reader.origin != strong && reader.verb != correct)
 	return j.knowsAny(reader, func(d *deed) bool {
-		if w.origin == strong {
-			return d.before.has(w) && (d.verb == del || (d.verb == expire && d.chooses && d.unleased))
+		if w.origin == strong && d.before.has(w) && (d.verb == del || (d.verb == expire && d.chooses && d.unleased)) {
+			return true
 		}
-		return d.knows(w) && (d.verb == del || (d.makes && d.replaces))
+		return corrected && d.knows(w) && (d.verb == del || (d.makes && d.replaces))
 	})
 }
 

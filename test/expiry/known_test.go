@@ -22,19 +22,6 @@ func TestIncrementsGoAtAnUnheardDeadlineThoughTheyArriveMerged(t *testing.T) {
 	p.wantAtLast(t, last)
 }
 
-func TestAStrongFieldKeepsItsTTLThoughAnEarlierOneRacedTheExpire(t *testing.T) {
-	known.Bug(t, "X11", "the key is left as [2], and not as []")
-	p := newPlay(keytype.Hash)
-	p.hset(us, "old")
-	p.hset(strong, "hat")
-	p.expire(us, 20)
-	p.heal()
-	p.hset(strong, "cup")
-	p.do(us, request{verb: remove, name: "hat"})
-	p.del(us)
-	p.wantAtLast(t)
-}
-
 func TestAFieldThatIsAddedAfterAnUnheardDeadlineExpires(t *testing.T) {
 	known.Limit(t, "F5v", "the key is left as [1], and not as []")
 	p := newPlay(keytype.Hash)

@@ -203,6 +203,8 @@ func (p *play) do(origin int, r request) *deed {
 func (p *play) correct(origin int) {
 	if len(p.copies[origin].correction(p.now)) > 0 {
 		p.do(origin, request{verb: correct})
+	} else {
+		p.copies[origin].correct(p.now) // which only drops its notes
 	}
 }
 

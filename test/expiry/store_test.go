@@ -55,7 +55,8 @@ type keyCopy struct {
 	keepsTombstones bool
 	// written gathers the log's own writes, encoded, until they are taken.
 	written [][]byte
-	// splits has those that merges have called for, until they are written.
+	// noted means that merges have called for a correction, and splits has any that they found.
+	noted  bool
 	splits []cell.Part
 }
 
@@ -90,10 +91,10 @@ func (c *keyCopy) merge(encoded []byte) {
 	delta.Decode(reader)
 	vector := reader.Vector()
 	reader.Must()
-	if c.version >= version.Sixth && c.record.Leased() {
-		c.splits = append(c.splits, evaluate.Splits(c.record, delta.Parts, c.origin)...)
+	review := evaluate.ReviewMerge(c.record, delta.Parts, c.origin)
+	if c.record.Merge(delta.Parts, vector) && c.version >= version.Sixth && review.Calls(c.record, c.origin) {
+		c.noted, c.splits = true, append(c.splits, review.Splits...)
 	}
-	c.record.Merge(delta.Parts, vector)
 }
 
 func (c *keyCopy) commit(stamp hlc.Timestamp, parts []cell.Part) (wrote bool) {
@@ -124,15 +125,16 @@ func (c *keyCopy) settle(now moment) {
 
 // correction returns what a region's leader would write by itself, for the merges that it has made.
 func (c *keyCopy) correction(now moment) []cell.Part {
-	if c.version < version.Sixth || c.origin == cell.Strong || !c.record.Leased() {
+	if !c.noted || c.origin == cell.Strong {
 		return nil
 	}
 	return evaluate.Correct(c.record, c.splits, cell.Author{Origin: c.origin, Stamp: now.stamp(), Carries: true})
 }
 
 func (c *keyCopy) correct(now moment) {
-	c.commit(now.stamp(), c.correction(now))
-	c.splits = nil
+	parts := c.correction(now)
+	c.noted, c.splits = false, nil
+	c.commit(now.stamp(), parts)
 }
 
 func (c *keyCopy) write(now moment, line string) history.Reply {

@@ -20,6 +20,8 @@ var expiryMutants = []mutant{
 		"model/cell/lease_repair.go", "added.knew < found.LostFrom || ", ""},
 	{"transaction-awaits-ttl", "TestATTLThatATransactionSetsJustAfterAChangeOfLeaderEndsOnTime", "",
 		"core/agreed/transaction.go", "asked.Kind == command.Relative && given", "false && given"},
+	{"strong-term-ended", "TestAStrongFieldExpiresThoughAnEarlierOneRacedTheExpireAndWasRemoved", "",
+		"model/cell/strong_terms.go", "&& added.stamp < first {", "&& false {"},
 	{"cursor-aligned", "TestAFollowerPagesThroughAStreamThatWasRefilledInACut", "",
 		"core/evaluate/follow_hidden.go", "*skipped != 0 && time < shown", "false && time < shown"},
 }

@@ -4,14 +4,41 @@ import (
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// A log goes on adding to a count past a deadline that it has not heard of. From version.Sixth the regions correct that as they
-// find it out, by writes of their own: a split of another log's total (cell/split.go), and a lease for their own increments (cell/window.go).
+// A merge can show that concurrent writes have left something to last too long. From version.Sixth a region corrects that by
+// a write of its own: a split of another log's total (cell/split.go), a lease for its own increments (cell/window.go), or the
+// end of a term of the strong log's (cell/strong_terms.go).
 
-// Splits returns those that a region should write once it has merged some parts. It must come before that merge.
-func Splits(record *table.Record, parts []cell.Part, own cell.Origin) (splits []cell.Part) {
+// Review is what a region notes of a key before a merge, to tell whether that calls for a correction.
+type Review struct {
+	Splits     []cell.Part
+	strongTerm hlc.Timestamp
+}
+
+// ReviewMerge comes before some parts are merged.
+func ReviewMerge(record *table.Record, parts []cell.Part, own cell.Origin) Review {
+	if !record.Leased() {
+		return Review{}
+	}
+	plain := record.Cell("")
+	return Review{splitsFor(record, parts, own), plain.StrongTermInForce()}
+}
+
+// Calls comes after the merge.
+func (r Review) Calls(record *table.Record, own cell.Origin) bool {
+	if !record.Leased() {
+		return false
+	}
+	plain := record.Cell("")
+	term := plain.StrongTermInForce()
+	return r.Splits != nil || (term != 0 && term != r.strongTerm) || (record.LiveElements() == 0 && plain.OutlivesWindow(own))
+}
+
+func splitsFor(record *table.Record, parts []cell.Part, own cell.Origin) (splits []cell.Part) {
 	for index := range parts {
 		part := &parts[index]
 		if !part.Cell.AddsElsewhere(own) {
@@ -25,13 +52,7 @@ func Splits(record *table.Record, parts []cell.Part, own cell.Origin) (splits []
 	return splits
 }
 
-// OutlivesWindow reports whether a region should give its increments of a key a lease.
-func OutlivesWindow(record *table.Record, own cell.Origin) bool {
-	plain := record.Cell("")
-	return record.LiveElements() == 0 && plain.OutlivesWindow(own)
-}
-
-// Correct returns the write of such a lease, and of those splits that the key still needs.
+// Correct returns the write of whatever a key still needs, of some splits and of the other corrections.
 func Correct(record *table.Record, splits []cell.Part, by cell.Author) []cell.Part {
 	w := Writer{record: record, by: by}
 	for _, part := range splits {
@@ -39,9 +60,25 @@ func Correct(record *table.Record, splits []cell.Part, by cell.Author) []cell.Pa
 			w.put(part.Name, needed)
 		}
 	}
-	if OutlivesWindow(record, by.Origin) {
-		plain, found := record.Cell(""), w.found()
-		w.putPlain(plain.Adding(by, found))
+	plain := record.Cell("")
+	if record.LiveElements() == 0 && plain.OutlivesWindow(by.Origin) {
+		w.putPlain(plain.Adding(by, w.found()))
+	}
+	if plain.StrongTermInForce() != 0 {
+		if ending := plain.EndingStrongTerms(firstStrongWrite(record)); !ending.IsZero() {
+			w.putPlain(ending)
+		}
 	}
 	return w.parts
+}
+
+func firstStrongWrite(record *table.Record) hlc.Timestamp {
+	plain := record.Cell("")
+	first := plain.FirstStrongWrite()
+	start, end := table.AllNames()
+	record.Scan(start, end, disk.Ascending, func(part cell.Part) bool {
+		first = min(first, part.Cell.FirstStrongWrite())
+		return true
+	})
+	return first
 }

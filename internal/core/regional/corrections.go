@@ -8,8 +8,8 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// A merge can show that a count needs correcting (evaluate/corrections.go). It cannot write itself, since the log may be in no state to
-// take a write. So each replica notes the key, and the leader proposes the write. To lose a note only keeps increments too long.
+// A merge can show that a key needs correcting (evaluate/corrections.go). It cannot write itself, since the log may be in no state to
+// take a write. So each replica notes the key, and the leader proposes the write. To lose a note only keeps writes too long.
 
 // mostCorrectionBytes bounds the notes that have yet to be taken.
 const mostCorrectionBytes = 256 << 10

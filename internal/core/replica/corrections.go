@@ -14,7 +14,7 @@ const (
 	mostCorrectionBytes = 4 << 20
 )
 
-// corrector has the leader write what merges have shown that counts need (regional/corrections.go).
+// corrector has the leader write what merges have shown that keys need (regional/corrections.go).
 type corrector struct {
 	*shardLogs
 	mayMark func() bool
@@ -43,7 +43,7 @@ func (c *corrector) tick() {
 		c.inFlight++
 		c.regionalLog.Submit(next.encoded, c.housekeepingDeadline(), func(result consensus.ProposalResult) {
 			c.inFlight--
-			c.countKeys(result, "counts corrected")
+			c.countKeys(result, "keys corrected")
 			if result != consensus.Applied || c.regional.Outcome().Refused {
 				c.keep(next)
 			}
