@@ -10,7 +10,8 @@ An export's file is read by ordinary commands, which cannot make parts. So it ha
 
 **What failed.** A restored value is a `SET`, whose own lease had no end and covered the whole key. It now gets its part's deadline.
 
-**What stays.** A member of a sorted set lasts with all of its score for as long as any of that does.
+**What stays.** A sorted set's score is split as a count is, but only if floats add up to it exactly. Otherwise all of it lasts as long as any does.
+A part whose end would change no answer is left out, such as a second addition of a member that stays. So a restored key can show no TTL where the first did, as an independent test of the tools saw.
 A limit of three parts, and their joining at the next addition, were [mended later](N8a-restored-parts-join.md).
 
 **Cost.** A backup goes through the whole of a key with leases, where it could stop at the first lasting write. A restore of such a backup reads it once more for each later part.

@@ -26,7 +26,7 @@ func TestEachPartOfAKeyKeepsItsDeadlineThroughABackupAndAnExport(t *testing.T) {
 	deadlines := []time.Time{soon, soon.Add(time.Hour), {}}
 	for index, node := range nodes {
 		name := fmt.Sprint("f", index)
-		for _, words := range [][]string{{"HSET", "cart", name, "1"}, {"SADD", "tags", name}, {"INCRBY", "count", fmt.Sprint(1 << index)}} {
+		for _, words := range [][]string{{"HSET", "cart", name, "1"}, {"SADD", "tags", name}, {"INCRBY", "count", fmt.Sprint(1 << index)}, {"ZINCRBY", "board", fmt.Sprint(1<<index, ".5"), "ann"}} {
 			key := words[1]
 			for _, step := range [][]string{words, {"EXPIRE", key, "7200"}, {"DEL", key}, words} {
 				patiently(t, node.Address, "EVENTUAL", step...)
@@ -38,6 +38,7 @@ func TestEachPartOfAKeyKeepsItsDeadlineThroughABackupAndAnExport(t *testing.T) {
 	}
 	must(t, source.Fault(t.Context(), "heal"))
 	await(t, "the heal", func() bool { return patiently(t, nodes[0].Address, "EVENTUAL", "GET", "count") == "7" })
+	await(t, "the last key", func() bool { return patiently(t, nodes[0].Address, "EVENTUAL", "ZSCORE", "board", "ann") == "8.5" })
 
 	file := filepath.Join(t.TempDir(), "keys.jsonl")
 	tidemark(t, false, "only the part that has none", "export", "--dir", source.Dir(), file)
@@ -49,6 +50,7 @@ func TestEachPartOfAKeyKeepsItsDeadlineThroughABackupAndAnExport(t *testing.T) {
 
 	ends := fmt.Sprint(deadlines[0].UnixMilli(), " ", deadlines[1].UnixMilli(), " 0")
 	want := []string{
+		"board >+nann=2.5", "board >>+nann=4.5", "board @=" + ends, "board nann=1.5",
 		"cart >>ff2=1", "cart >ff1=1", "cart @=" + ends, "cart ff0=1",
 		"count =1", "count >+=2", "count >>+=4", "count @=" + ends,
 		"tags >>mf2=0", "tags >mf1=0", "tags @=" + ends, "tags mf0=0",
@@ -56,9 +58,9 @@ func TestEachPartOfAKeyKeepsItsDeadlineThroughABackupAndAnExport(t *testing.T) {
 	folder := backUpParts(t, source, want)
 	source.Stop()
 	target := devtest.Start(t, dev.Options{NodesPerRegion: 1})
-	tidemark(t, true, "Restored 3 keys", "restore", "--dir", target.Dir(), folder)
+	tidemark(t, true, "Restored 4 keys", "restore", "--dir", target.Dir(), folder)
 	address := members(t, target)[1].Address
-	for read, whole := range map[string]string{"HLEN cart": "3", "SCARD tags": "3", "GET count": "7"} {
+	for read, whole := range map[string]string{"HLEN cart": "3", "SCARD tags": "3", "GET count": "7", "ZSCORE board ann": "8.5"} {
 		words := strings.Fields(read)
 		left, _ := strconv.Atoi(patiently(t, address, "STRONG", "TTL", words[1]))
 		if got := patiently(t, address, "STRONG", words...); got != whole || left <= 0 || left > 1801 {

@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,7 +55,7 @@ func (w *Writer) importCells(c *command.Command) []byte {
 			}
 			continue
 		}
-		if counted, adds := strings.CutPrefix(name, ImportedIncrement); adds && w.rules() && namesCell(counted) {
+		if counted, adds := strings.CutPrefix(name, ImportedIncrement); adds && w.rules() && (namesCell(counted) || strings.HasPrefix(counted, table.SortedMembers)) {
 			if !w.importIncrement(counted, c.Arguments[index+1], hlc.Timestamp(c.Number)) {
 				w.parts = nil
 				return replyNotInteger
@@ -75,8 +76,17 @@ func (w *Writer) importCells(c *command.Command) []byte {
 // ImportedIncrement comes before the name of a count that gets an increment, which is to outlast the rest of it.
 const ImportedIncrement = "+"
 
-// importIncrement reports false if the amount is no integer. It begins a total of its own, which is hidden or shown as one.
+// importIncrement reports false if the amount is no integer, or for a score no finite float. It begins a total of its own, which is hidden or shown as one.
 func (w *Writer) importIncrement(name string, amount []byte, began hlc.Timestamp) bool {
+	if strings.HasPrefix(name, table.SortedMembers) {
+		change, err := command.ParseScore(amount)
+		valid := err == nil && !math.IsInf(change, 0)
+		if valid && w.record.Cell(name).LastWrite() <= began {
+			written, _ := cell.Cell{}.AddScore(w.by, change)
+			w.put(name, written)
+		}
+		return valid
+	}
 	change, err := strconv.ParseInt(string(amount), 10, 64)
 	if old := w.record.Cell(name); old.LastWrite() <= began {
 		w.put(name, cell.Cell{}.Add(w.by, change))

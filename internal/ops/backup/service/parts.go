@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -68,7 +69,7 @@ func (p *partedKey) apart(asked Parts) bool {
 }
 
 // appendItems adds those of one of the key's cells. A count can itself be in parts, and is then a value and some increments.
-// A member is in the last part that has any of its score.
+// So can a score, unless no floats add up to it exactly. All of it is then in the last part that has any, as a set's member is.
 func (p *partedKey) appendItems(page archive.Page, found placed, asked Parts) archive.Page {
 	if found.Name == "" {
 		page = page.Append(archive.DeadlineItem(found.key, p.ends...))
@@ -80,13 +81,14 @@ func (p *partedKey) appendItems(page archive.Page, found placed, asked Parts) ar
 		}
 	}
 	item := archive.Item{Key: found.key, Name: []byte(found.Name)}
+	scored := strings.HasPrefix(found.Name, table.SortedMembers)
 	switch last := len(shown) - 1; {
 	case last < 0 || (asked == LastingPart && len(shown) < len(p.from)):
 		return page
 	case asked == LastingPart:
 		item.Value = shown[last].Value()
 		return page.Append(item)
-	case table.IsMember(found.Name):
+	case table.IsMember(found.Name) && !(scored && subtractExactly(shown)):
 		item.Value = shown[0].Value()
 		return page.Append(item.OfPart(last))
 	}
@@ -96,7 +98,9 @@ func (p *partedKey) appendItems(page archive.Page, found placed, asked Parts) ar
 			if bytes.Equal(item.Value, shown[part+1].Value()) {
 				continue
 			}
-			if count, isCount := then.Integer(); isCount {
+			if scored {
+				item.Value = resp.AppendFloatText(nil, then.Score()-shown[part+1].Score())
+			} else if count, isCount := then.Integer(); isCount {
 				later, _ := shown[part+1].Integer()
 				item.Value = strconv.AppendInt(nil, count-later, 10)
 			}
@@ -105,4 +109,15 @@ func (p *partedKey) appendItems(page archive.Page, found placed, asked Parts) ar
 		item.Name = []byte(evaluate.ImportedIncrement + found.Name)
 	}
 	return page
+}
+
+// subtractExactly reports whether each score less the next is a finite float, with nothing rounded away.
+func subtractExactly(shown []cell.Cell) bool {
+	for index := 1; index < len(shown); index++ {
+		whole, rest := shown[index-1].Score(), shown[index].Score()
+		if gone := whole - rest; whole-gone != rest || gone+rest != whole {
+			return false
+		}
+	}
+	return true
 }
