@@ -229,12 +229,17 @@ func (j *judge) covers(x, w *deed) bool {
 	return (x.after.has(w) && !j.lingered(w, x)) || (!x.knows(w) && !j.knowsAny(x, took))
 }
 
+// outranked reports whether a request had a later choice that did not see one, and so did not go by that one's deadline.
+func (j *judge) outranked(c, by *deed) bool {
+	return j.knowsAny(by, func(y *deed) bool { return y.chooses && y.at > c.at && !y.knows(c) })
+}
+
 // lingered reports whether a request that knew of a deadline found an increment from before it, in a total that had yet to be split there.
 func (j *judge) lingered(w, x *deed) bool {
 	next := j.known(x, w.isContinuedBy)
 	return x.ruled && j.knowsAny(x, func(c *deed) bool {
-		unaware := func(k *deed) bool { return k.at > c.until && k.before.has(w) && !k.knows(c) }
-		return x.sawCome(c) && w.at < c.until && slices.ContainsFunc(next, unaware)
+		unsplit := func(k *deed) bool { return k.at > c.until && k.before.has(w) && (!k.knows(c) || j.outranked(c, k)) }
+		return x.sawCome(c) && w.at < c.until && slices.ContainsFunc(next, unsplit)
 	})
 }
 

@@ -32,3 +32,15 @@ func TestAFieldThatIsAddedAfterAnUnheardDeadlineExpires(t *testing.T) {
 	p.hset(ap, "scarf")
 	p.wantAtLast(t)
 }
+
+// Ap sees two later deadlines come, and so forgets the first. Both of those prove to have been moved.
+func TestAnOldLifeStaysGoneThoughTwoLaterDeadlinesWereRemoved(t *testing.T) {
+	known.Bug(t, "X103", "a write is shown only while some lifetime for it runs")
+	const seed = 85166
+	m, found := newMix(seed), newVerdicts()
+	p := newPlay(m.kind)
+	m.play(p, func() {})
+	p.end()
+	found.add(seed, p)
+	found.report(t)
+}
