@@ -36,11 +36,11 @@ func TestAFieldThatIsAddedAfterAnUnheardDeadlineExpires(t *testing.T) {
 // Ap sees two later deadlines come, and so forgets the first. Both of those prove to have been moved.
 func TestAnOldLifeStaysGoneThoughTwoLaterDeadlinesWereRemoved(t *testing.T) {
 	known.Bug(t, "X103", "a write is shown only while some lifetime for it runs")
-	const seed = 85166
-	m, found := newMix(seed), newVerdicts()
+	m := newMix(85166)
 	p := newPlay(m.kind)
 	m.play(p, func() {})
 	p.end()
-	found.add(seed, p)
-	found.report(t)
+	for promise, breach := range p.broken {
+		t.Errorf("it is not so that %s:\n%s", promise, breach)
+	}
 }
