@@ -59,7 +59,7 @@ type Config struct {
 	Accounted func() hlc.Vector
 	// Room says how short this disk is, or those that the shard cannot do without, whichever is worse.
 	Room func() peers.Room
-	// DiskCramped reports whether this disk may have too little room for a compaction.
+	// DiskCramped reports whether this disk may have too little room both for a compaction and for a step of other regions' writes.
 	DiskCramped func() bool
 	// DiskRoomy reports whether backlogs may grow past BacklogBytes on this disk.
 	DiskRoomy func() bool

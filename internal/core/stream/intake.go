@@ -138,7 +138,7 @@ func (e *Exchange) isOld(stamp hlc.Timestamp) bool { return e.Clock.Now().Sub(st
 // Regions that are short of room together go on in step: each takes more of a stream only while it keeps less than a window of it, and so only
 // as fast as the origin can free it. That cannot deadlock, for a region that lacks the earliest write which is not yet everywhere keeps nothing of its stream.
 // They begin as soon as they are full, so as not to use up their reserves on what they keep for a third. Two that are exhausted would
-// each wait for the other for ever, so they go on too, for as long as that leaves room for the compaction that frees what has been trimmed.
+// each wait for the other for ever, so they go on too, for as long as that leaves room for a step, or for a compaction.
 func (e *Exchange) hasRoomFor(origin hlc.Region) bool {
 	in, others := &e.intakes[origin], e.region.Others()
 	switch room := e.Room(); {

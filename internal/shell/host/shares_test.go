@@ -36,8 +36,8 @@ func TestWhatIsKeptForOthersCannotFillADiskOfAnySize(t *testing.T) {
 func TestASmallDiskThatIsHalfFullOfRunsCanFreeItself(t *testing.T) {
 	const mib = 1 << 20
 	usage := diskUsage{totalBytes: 300 * mib, freeBytes: 90 * mib, storedBytes: 210 * mib, stateBytes: 190 * mib, runBytes: 180 * mib}
-	if !usage.full(false) || usage.exhausted() || usage.cramped() || usage.spent() {
-		t.Errorf("full %v, exhausted %v, cramped %v, spent %v", usage.full(false), usage.exhausted(), usage.cramped(), usage.spent())
+	if !usage.full(false) || usage.exhausted() || usage.cramped(1000) || usage.spent() {
+		t.Errorf("full %v, exhausted %v, cramped %v, spent %v", usage.full(false), usage.exhausted(), usage.cramped(1000), usage.spent())
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	mostReserveBytes = 16 << 30
 	// compactionBytes is about the most that one compaction writes. A smaller state store can be rewritten whole.
 	compactionBytes = 2 << 30
+	// stepBytes is what may be on its way to one shard when it stops taking other regions' writes: a window of each of two streams, in its log and its state.
+	stepBytes = 16 << 20
 	// maxUnwrittenBytes is how far a stuck disk may fall behind before writes are refused.
 	maxUnwrittenBytes = 256 << 20
 	// maxSublevels is the same for compactions. Pebble's own limit does not hold for checkpoints, which come as tables.
@@ -76,13 +78,14 @@ func (h *host) watchDisk(ctx context.Context) {
 		if now := full && !usage.lacksRoom(h.diskFull.Load()); behind.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskBehind(behind.Load()) })
 		}
-		if now := usage.cramped(); cramped.Swap(now) != now {
+		shards := shardsPerNode(h.layout.Load(), h.self)
+		if now := usage.cramped(shards); cramped.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskCramped(cramped.Load()) })
 		}
 		if now := h.Config.BacklogKiB == 0 && !squeezed; roomy.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskRoomy(roomy.Load()) })
 		}
-		if now := usage.mostLogBytes(shardsPerNode(h.layout.Load(), h.self)); mostLog.Swap(now) != now {
+		if now := usage.mostLogBytes(shards); mostLog.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetMostLogBytes(int(mostLog.Load())) })
 		}
 		if now := usage.exhausted(); exhausted.Swap(now) != now {
@@ -162,8 +165,11 @@ func (u diskUsage) exhausted() bool {
 	return u.freeBytes < max(u.workingRoom()/2, min(u.workingRoom()*3/4, u.compaction()*3/2))
 }
 
-// cramped means that a compaction might not fit if other regions' writes took a little more.
-func (u diskUsage) cramped() bool { return u.freeBytes < u.compaction()*5/4 }
+// cramped means that other regions' writes must not come even in step: a compaction might then not fit, and neither would a step.
+// Room for a step is enough, since tables that hold only trimmed backlog are deleted unread, and a compaction writes only what is left.
+func (u diskUsage) cramped(shards int64) bool {
+	return u.freeBytes < min(u.compaction()*5/4, shards*stepBytes)
+}
 
 // roomy means that backlogs may go on growing. What it leaves is for the heal, in which the spans lie beside them, and
 // for the followers, whose disks a leader does not see until they are full.

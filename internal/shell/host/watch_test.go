@@ -61,10 +61,19 @@ func TestADiskOfAnySizeThatIsExhaustedHasRoomToGoOnInStep(t *testing.T) {
 			return taken
 		}
 		fillUntil(func(u diskUsage) bool { return u.full(false) })
-		forOthers, inStep := fillUntil(diskUsage.exhausted), fillUntil(diskUsage.cramped)
+		forOthers, inStep := fillUntil(diskUsage.exhausted), fillUntil(func(u diskUsage) bool { return u.cramped(1000) })
 		if forOthers < total/30 || inStep < total/30 || usage.freeBytes < min(usage.stateBytes, compactionBytes) {
 			t.Errorf("a disk of %d MiB takes %d of other regions' writes and %d in step, and then has %d", total/mib, forOthers/mib, inStep/mib, usage.freeBytes/mib)
 		}
+	}
+}
+
+// Another program's files have taken the room for a compaction.
+func TestADiskWithRoomForAStepGoesOnWithNoneForACompaction(t *testing.T) {
+	const mib = 1 << 20
+	usage := diskUsage{totalBytes: 100_000 * mib, stateBytes: 3000 * mib, storedBytes: 3300 * mib, freeBytes: 1200 * mib}
+	if !usage.exhausted() || usage.spent() || usage.cramped(6) || !usage.cramped(100) {
+		t.Errorf("exhausted %v, spent %v, cramped %v with 6 shards and %v with 100", usage.exhausted(), usage.spent(), usage.cramped(6), usage.cramped(100))
 	}
 }
 
