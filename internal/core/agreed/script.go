@@ -29,6 +29,9 @@ func (t *transaction) runSteps(c *command.Command, steps []command.Step) []byte 
 	reply := running.RunSteps(steps)
 	m.writer.Scripted = false
 	m.table.EndTally()
+	if m.version >= version.Sixth {
+		m.scriptDebt.add(running.Written(), c.Size(), running.Scripts())
+	}
 	t.inHand.record.Handle(running.Meter().Effort())
 	m.outcome.ScriptsCost = max(running.Meter().Took(), evaluate.PassedCost(&m.tally))
 	return reply

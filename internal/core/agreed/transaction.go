@@ -86,6 +86,10 @@ type transaction struct {
 // The clock must be at a stamp that nothing has used.
 func (m *Machine) transact(inHand *hand, c *command.Command, token hlc.Vector, shown shownKeys, heard evaluate.Heard) []byte {
 	steps := c.Steps()
+	if m.scriptDebt.holdsBack() && c.HasScript() && command.MayWrite(steps) {
+		m.outcome.Deferred = true
+		return nil
+	}
 	t := transaction{machine: m, inHand: inHand, keys: c.KeysOf(steps), token: token}
 	t.end = m.clock + t.span(c, steps)
 	timeless := true

@@ -71,11 +71,11 @@ func (l *timedLog) parse(words []string) *command.Request {
 
 const entryGap = 20 * time.Millisecond
 
-// apply runs a request in an entry of its own.
+// apply runs a request in an entry of its own, which comes when earlier scripts have been paid for.
 func (l *timedLog) apply(request *command.Request, offered ...cell.Part) []byte {
 	l.now = l.now.Add(entryGap)
 	var w wire.Writer
-	Preamble(&w, l.now, 0, hlc.Reading{Earliest: l.now, Latest: l.now, Sure: true})
+	Preamble(&w, l.now, time.Duration(l.scriptDebt), hlc.Reading{Earliest: l.now, Latest: l.now, Sure: true})
 	l.Begin(0, w.Bytes)
 	l.Apply(Execute(request, Offer{Delta: cell.Delta{Key: request.Key, Parts: offered}, Heard: evaluate.CaughtUp}, 0, Barrier{Epoch: 1}, l.version))
 	if request.Operation.Writes() {

@@ -103,7 +103,15 @@ type Transaction struct {
 	foreseen int
 	// amplified is the size of the scripts' writes, less that of their arguments.
 	amplified int
+	// These are of all its scripts together, even in a series.
+	scripts, written int
 }
+
+// Scripts returns how many have run.
+func (t *Transaction) Scripts() int { return t.scripts }
+
+// Written returns the size of their writes, counted as the limit on additions is. It goes only by their commands.
+func (t *Transaction) Written() int { return t.written }
 
 // Meter returns what the interpreter has done.
 func (t *Transaction) Meter() *script.Meter { return &t.meter }
@@ -141,6 +149,7 @@ func (t *Transaction) appendStep(reply []byte, step *command.Step, scripted bool
 func (t *Transaction) runScript(step *command.Step) []byte {
 	t.begun = true
 	t.Seed++
+	t.scripts++
 	input := script.Input{Source: step.Script.Source, Arguments: step.Script.Arguments, Seed: t.Seed, Version: t.Version}
 	for _, use := range step.Commands {
 		input.Keys = append(input.Keys, use.Key)
@@ -173,7 +182,11 @@ func (t *Transaction) call(caller *command.Step, words [][]byte) []byte {
 		return replyWritesTooMuch
 	}
 	for index := range called.Commands {
-		t.meter.NoteCommand(t.costOf(&called.Commands[index]))
+		c := &called.Commands[index]
+		t.meter.NoteCommand(t.costOf(c))
+		if c.Operation.Writes() {
+			t.written += elementWork*mostAdded(c) + c.Size()
+		}
 	}
 	return appendStep(nil, &called, t.runAdmitted)
 }
