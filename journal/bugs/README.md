@@ -490,6 +490,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [S13: `TTL` in a script stopped all nine nodes](S13-ttl-of-a-key-in-parts.md)
 - [S101: `erase` left the names of deleted rows in Pebble's manifest](S101-members-in-the-manifest.md)
 - [S102: a node stopped at its ninth repair, however long that had taken](S102-ninth-damaged-folder.md)
+- [S103: one pipeline of small scripts stalled all three regions](S103-burst-of-scripts.md)
 - [N19: the core read large collections from the disk itself](N19-core-read-large-keys.md)
 - [S14: A stream of very small fields held up its reader's node](S14-stream-of-small-fields.md)
 - [S15: A user with no rights could fill every disk](S15-no-rights-filled-disks.md)
