@@ -177,7 +177,7 @@ Seed 40001961 met that, once in 2,500, and was reported as stuck. The simulator'
 `TestASnapshotBesideALaggardWaitsAsTwoSnapshotsDo` plays both runs.
 
 That operator is still too sparing for one case, so seed 62000001 ends as stuck at 18725882. One shard names a snapshot and a laggard, and the operator strikes only the snapshot. The laggard stays marked, so a second shard
-then waits for it and for the third machine. With a strike of both names that `status` gave, the seed passes. [The manual](../docs/troubleshooting.md#lost-disks) describes this wait, and the simulator was left as it is.
+then waits for it and for the third machine. With a strike of both names that `status` gave, the seed passes. [The manual](../docs/troubleshooting.md#lost-disks) describes this wait, and the operator [now recognizes it](bugs/T100-operators-struck-too-much.md).
 
 ## Needless waits
 

@@ -375,7 +375,7 @@ func (r *run) lastCopies() {
 			r.fault("crash", h[0])
 			r.fault(map[bool]string{true: "kill", false: "crash"}[strings.HasSuffix(how, "memento")], h[1])
 			r.replace(r.nodes()[h[1]].Data, old, how == "an empty disk")
-			r.noteReplaced(h[2]) // it has fallen behind, and beside a disk that went back it looks like another
+			r.noteMistaken(h[2], "N25") // it has fallen behind, and beside a disk that went back it looks like another
 			r.all("start", h[1], h[2])
 			r.waits(h...)
 			r.fault("heal")

@@ -92,7 +92,7 @@ func (r *run) replacedReturns() {
 			r.all("crash", h[:2]...)
 			putBack()
 			if blind == "had long been down" { // it has missed an unclean recovery, and so looks as if its disk had gone back too
-				r.noteReplaced(h[2])
+				r.noteMistaken(h[2], "A82")
 			}
 			r.all("start", h[0], h[2])
 			r.pester(4*second, reg, writes)
@@ -227,6 +227,7 @@ func (r *run) strikeRunning() {
 	g := shuffled(r, regions)
 	r.cutOffPair(g, 0)
 	r.settle()
+	takenForLost := false
 	for i, how := range []string{"struck", "trusted around", "struck as one of two voters", "struck before the third has its vote back"} {
 		reg := g[i%3]
 		h := r.shard(reg)
@@ -259,10 +260,13 @@ func (r *run) strikeRunning() {
 			r.fault("start", h[1])
 			r.pester(10*second, reg, writes)
 			r.fault("start", h[2])
-			r.strikeIfTakenForLost(h[0])
+			takenForLost = r.strikeIfTakenForLost(h[0]) || takenForLost
 			r.reread(writes, causal, "P35", regions...)
 		})
 		r.settle()
+	}
+	if !takenForLost && r.ctx.Err() == nil {
+		r.note("progress", "known issue A82 did not show; if it is fixed, remove its mark")
 	}
 }
 

@@ -2,156 +2,120 @@ package sim
 
 import (
 	"slices"
-	"time"
 
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// A diskOperator stands in for a person who gives up lost disks when status asks, and who knows what was done to the machines.
-// It ignores a request that the faults do not explain, so a needless wait leaves the run stuck.
-type diskOperator struct {
-	run *run
-	// mended has each machine's count of lost disks as of the last time that the cluster was healthy.
-	mended map[*world.Machine]int
+// A diskWait is one member's report that its log waits for the earlier disks of the named machines.
+type diskWait struct {
+	shard topology.ShardID
+	log   peers.Channel
+	// holders has the log's machines by the shard map, and any others that are named. It has votes for seats of them.
+	holders, named []*world.Machine
+	seats          int
 }
 
-func (r *run) watchLostDisks() {
-	operator := diskOperator{run: r, mended: map[*world.Machine]int{}}
-	operator.watch()
-}
-
-func (o diskOperator) watch() {
-	r := o.run
-	r.After(100*time.Millisecond, o.watch)
-	o.answerForMissingWrites()
-	if !slices.ContainsFunc(r.Machines, o.hasLostDisk) {
-		return
-	}
-	if r.allHealthy() {
-		for _, machine := range r.Machines {
-			o.mended[machine] = o.lossesOf(machine)
-		}
-		return
-	}
-	if r.keepsLostDisks {
-		return
-	}
-	if awaited := r.awaitedDisks(); slices.ContainsFunc(awaited, o.explainsWait) {
-		r.strikeEarlierDisks(awaited...)
-	} else if lost := slices.IndexFunc(awaited, o.isSnapshotBesideLaggard); lost >= 0 {
-		r.strikeEarlierDisks(awaited[lost]) // the laggard's disk is right, so the shard must go on without a word for it
-	}
-}
-
-// answerForMissingWrites gives up the writes that tokens have shown to be missing. It fails the run if no fault explains that.
-func (o diskOperator) answerForMissingWrites() {
-	r := o.run
-	for _, region := range r.regionsMissingWrites() {
-		machines := slices.DeleteFunc(slices.Clone(r.Machines), func(machine *world.Machine) bool { return r.Map.Regions[machine.Region] != region })
-		if !r.givesUpAnyDisk && !slices.ContainsFunc(machines, func(machine *world.Machine) bool { return o.lossesOf(machine) > 0 }) {
-			r.Failf("a token was refused though no disk was lost", "in %s", region)
-		}
-		if !r.keepsLostDisks {
-			r.strikeEarlierDisks(machines...)
-		}
-	}
-}
-
-// regionsMissingWrites returns those of which status says that a token names a write which they lack.
-func (r *run) regionsMissingWrites() (regions []string) {
+func (r *run) diskWaits() (waits []diskWait) {
 	for _, machine := range r.Machines {
-		machine.Visit(func(n *node.Node) {
-			for shard := range topology.ShardID(len(n.Cluster.Shards)) {
-				if held := n.Replica(shard); held != nil {
-					regions = append(regions, held.MissingWrites()...)
-				}
+		for _, replica := range machine.Status().Replicas {
+			shard := topology.ShardID(replica.Shard)
+			if replica.Regional.LostDisks {
+				waits = append(waits, r.diskWait(shard, replica.Regional, machine.Region))
 			}
-		})
-	}
-	slices.Sort(regions)
-	return slices.Compact(regions)
-}
-
-// isSnapshotBesideLaggard reports whether a machine has lost its disk, and a regional log waits for it and for one other machine,
-// which both truly lack some of the third's log. Those are the very disks that two snapshots would leave.
-func (o diskOperator) isSnapshotBesideLaggard(machine *world.Machine) bool {
-	if !o.hasLostDisk(machine) {
-		return false
-	}
-	return slices.ContainsFunc(machine.Status().Replicas, func(replica status.Replica) bool {
-		named := replica.Regional.WaitingFor
-		if !replica.Regional.LostDisks || len(named) != 2 || !slices.Contains(named, machine.Name) {
-			return false
-		}
-		var ofNamed, ofOthers raftlog.Point // the longest logs
-		shard := topology.ShardID(replica.Shard)
-		for _, holder := range o.run.roster(shard, machine.Region) {
-			longest := &ofOthers
-			if slices.Contains(named, holder.Name) {
-				longest = &ofNamed
-			}
-			if last := regionalLogEnd(holder, shard); longest.Before(last) {
-				*longest = last
+			if replica.Strong.LostDisks {
+				waits = append(waits, r.diskWait(shard, replica.Strong, 0, 1, 2))
 			}
 		}
-		return ofNamed.Before(ofOthers)
-	})
+	}
+	return waits
 }
 
-// regionalLogEnd is zero for a machine that is down, or has yet to open the shard.
-func regionalLogEnd(machine *world.Machine, shard topology.ShardID) (last raftlog.Point) {
+func (r *run) diskWait(shard topology.ShardID, report status.Group, regions ...hlc.Region) diskWait {
+	w := diskWait{shard: shard, log: peers.RegionalLog}
+	if len(regions) > 1 {
+		w.log = peers.StrongLog
+	}
+	w.named = those(r.Machines, func(m *world.Machine) bool { return slices.Contains(report.WaitingFor, m.Name) })
+	holders := slices.Clone(w.named)
+	for _, region := range regions {
+		holders = append(holders, r.machines(r.Map.HoldersIn(shard, region))...)
+		w.seats += len(r.roster(shard, region))
+	}
+	w.holders = those(r.Machines, among(holders))
+	return w
+}
+
+// isMost reports whether something holds for enough of the log's machines to be a quorum.
+func (w diskWait) isMost(holds func(*world.Machine) bool) bool {
+	return len(those(w.holders, holds)) > w.seats/2
+}
+
+// copyOf describes a machine's log. It is zero for one that is down, or has yet to open the shard.
+func (w diskWait) copyOf(machine *world.Machine) (described recovery.Copy) {
 	machine.Visit(func(n *node.Node) {
-		if held := n.Replica(shard); held != nil {
-			last = held.Logs()[0].Last()
+		if held := n.Replica(w.shard); held != nil {
+			described = held.Logs()[w.log].Copy()
 		}
 	})
-	return last
+	return described
 }
 
-// lossesOf counts strikes too, since a struck machine that returns has missed what its region did meanwhile.
-func (o diskOperator) lossesOf(machine *world.Machine) int {
-	return machine.History().DiskLosses + o.run.strikes[machine.ID]
-}
+func (w diskWait) endOf(machine *world.Machine) raftlog.Point { return w.copyOf(machine).Last }
 
-func (o diskOperator) hasLostDisk(machine *world.Machine) bool {
-	return o.lossesOf(machine) > o.mended[machine]
-}
-
-// explainsWait reports whether a machine has lost its disk, and so have enough others in its region to be most of a shard's.
-// A strong log's majority includes such a region's.
-func (o diskOperator) explainsWait(machine *world.Machine) bool {
-	if o.run.givesUpAnyDisk {
-		return true
-	}
-	if !o.hasLostDisk(machine) {
+// namesLaggardBeside reports whether a regional log waits for a machine on a snapshot and for another, which both truly lack some of
+// the third's log. Those are the very disks that two snapshots would leave.
+func (w diskWait) namesLaggardBeside(snapshot *world.Machine) bool {
+	if w.log == peers.StrongLog || w.endOf(snapshot) == raftlog.Genesis {
 		return false
 	}
-	lost := 0
-	for _, other := range o.run.Machines {
-		if other.Region == machine.Region && o.hasLostDisk(other) {
-			lost++
-		}
-	}
-	return lost > o.run.Map.Copies(machine.ID)/2
+	return slices.ContainsFunc(w.holders, func(third *world.Machine) bool {
+		lagging := those(w.named, func(m *world.Machine) bool { return w.endOf(m).Before(w.endOf(third)) })
+		return len(lagging) >= 2 && slices.Contains(lagging, snapshot)
+	})
+}
+
+// wasLeftOut reports whether a named machine's log lacks the latest unclean recovery that another's has.
+// On a sound disk, that means that it was struck or its slot was vacant.
+func (w diskWait) wasLeftOut(machine *world.Machine) bool {
+	return slices.Contains(w.named, machine) && slices.ContainsFunc(w.holders, func(other *world.Machine) bool {
+		return w.copyOf(machine).History.UncleanTerm() < w.copyOf(other).History.UncleanTerm()
+	})
 }
 
 // awaitedDisks returns the machines for whose earlier disks some log says that it waits.
 func (r *run) awaitedDisks() []*world.Machine {
-	var names []string
+	var named []*world.Machine
+	for _, wait := range r.diskWaits() {
+		named = append(named, wait.named...)
+	}
+	return those(r.Machines, among(named))
+}
+
+// logsMissingWrites returns those of which some replica says that a token names a write which they lack.
+func (r *run) logsMissingWrites() (logs []regionalLog) {
 	for _, machine := range r.Machines {
-		for _, replica := range machine.Status().Replicas {
-			for _, group := range []status.Group{replica.Regional, replica.Strong} {
-				if group.LostDisks {
-					names = append(names, group.WaitingFor...)
+		machine.Visit(func(n *node.Node) {
+			for shard := range topology.ShardID(len(n.Cluster.Shards)) {
+				held := n.Replica(shard)
+				if held == nil {
+					continue
+				}
+				for _, name := range held.MissingWrites() {
+					if log := (regionalLog{shard, hlc.Region(slices.Index(r.Map.Regions[:], name))}); !slices.Contains(logs, log) {
+						logs = append(logs, log)
+					}
 				}
 			}
-		}
+		})
 	}
-	return slices.DeleteFunc(slices.Clone(r.Machines), func(machine *world.Machine) bool { return !slices.Contains(names, machine.Name) })
+	return logs
 }
 
 func (r *run) strikeEarlierDisks(struck ...*world.Machine) {
@@ -164,4 +128,12 @@ func (r *run) strikeEarlierDisks(struck ...*world.Machine) {
 			}
 		})
 	}
+}
+
+func those(machines []*world.Machine, holds func(*world.Machine) bool) []*world.Machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(m *world.Machine) bool { return !holds(m) })
+}
+
+func among(machines []*world.Machine) func(*world.Machine) bool {
+	return func(m *world.Machine) bool { return slices.Contains(machines, m) }
 }

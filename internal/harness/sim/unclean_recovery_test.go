@@ -315,7 +315,6 @@ func TestARebootedMachineStillShowsThatAnotherWasReplaced(t *testing.T) {
 		heal, shopper := s.isolate(s.in(us)...), s.visitAt(keeper)
 		shopper.gets(causal, "SET k acknowledged", "OK")
 
-		s.givesUpAnyDisk = true // the absent machine has missed an unclean recovery, and so looks as if its disk had gone back too
 		keeper.Crash()
 		replaced.Crash()
 		putBack()
