@@ -552,6 +552,10 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A300: A leader whose way abroad alone is thin keeps its leads (open)](A300-leader-with-a-thin-way-abroad.md)
 - [T11: The tests that changed with version 6](T11-changed-tests.md)
 - [T12: The tests that changed with the work on speed](T12-changed-tests.md)
+- [T13: The tests that changed with the last fixes of version 6](T13-changed-tests.md)
+- [T100: The simulated operators struck too much, and so hid needless waits](T100-operators-struck-too-much.md)
+- [T101: No check compared the rows that replicas store](T101-rows-were-not-compared.md)
+- [T102: The simulator takes a write for destroyed though the strong log has it (open)](T102-destroyed-write-in-the-strong-log.md)
 - [V41: One stopped shard got PARTIAL requests refused](V41-partial-beside-a-stopped-shard.md)
 - [A400: A slow receiver lost its span for good](A400-spans-given-up-for-good.md)
 - [A600: A follower that is slow to apply swamps its neighbours' disks](A600-slow-follower-fed-many-times.md)
