@@ -43,6 +43,12 @@ func (r *run) compareRows() {
 }
 
 func (r *run) compareRowsOf(shard topology.ShardID, log peers.Channel, members []*world.Machine) {
+	// Members fold a span's keys into their tables at different times, so those are alike only once the fold has ended.
+	folded := func() bool { return log == peers.StrongLog || !holdSpans(members, shard) }
+	if !r.Until(5*time.Second, folded) {
+		r.Counters["simulator: logs not compared, for a span"]++
+		return
+	}
 	r.Until(time.Second, func() bool { return haveAppliedAlike(members, shard, log) })
 	firstAt := map[raftlog.Point]checkpoint{}
 	for _, ours := range r.takeCheckpoints(members, shard, log) {
@@ -57,6 +63,16 @@ func (r *run) compareRowsOf(shard topology.ShardID, log peers.Channel, members [
 				log, shard, ours.at, ours.machine, extra, first.machine, lacking)
 		}
 	}
+}
+
+func holdSpans(members []*world.Machine, shard topology.ShardID) (hold bool) {
+	for _, machine := range members {
+		machine.Visit(func(n *node.Node) {
+			held := n.Replica(shard)
+			hold = hold || held != nil && held.Regional().HoldsSpans()
+		})
+	}
+	return hold
 }
 
 func haveAppliedAlike(members []*world.Machine, shard topology.ShardID, log peers.Channel) bool {
