@@ -29,7 +29,7 @@ These were reasoned, and none was built.
 | [F29r](bugs/F29r-backup-without-a-cause.md) | Leave out only the writes that depend on the missing one. | A vector says that a write may depend on it, and an acknowledged strong write would go. One promise or the other breaks. Stands. |
 | [F20](bugs/F20-stock-libraries.md) | Take a write on a new connection for a repeat, if the same host's last connection broke with the same bytes unanswered. | The node cannot know that its reply went unread, and two honest `INCR`s from one host look the same. That would lose writes. Stands. Its lost level and its limit on keys did not, and are mended. |
 | [F39](bugs/F39-pipeline-split-between-nodes.md) | Advertise routes that change less often. | It makes the race rarer, and costs most commands a hop. Stands. |
-| [F5v](leases.md#what-users-will-notice), a limiter's first deadline | Let a write that continues a key go with that key's deadline, even one that had passed. | A hit on a limiter and an item added to a cart in a cut are the same write to the store, and the second would be lost. Later [refuted for counts](bugs/X101-limiter-never-expired.md). |
+| [F5v](leases.md#what-users-will-notice), a limiter's first deadline | Let a write that continues a key go with that key's deadline, even one that had passed. | A hit on a limiter and an item added to a cart in a cut are the same write to the store, and the second would be lost. Stands. [A rule for counts alone](bugs/X101-limiter-never-expired.md) was built, and destroyed increments. |
 | [K18](bugs/K18-clones-replace-a-region.md), clones with copied disks | Give each start a random number, which the other regions remember. | A real reboot draws a new one too, and the old hosts return behind a cut, where nobody remembers. Stands. |
 | [F10](bugs/F10-surviving-copy-deleted.md), all nine disks empty | The shard's own machines cannot tell this from a new cluster. | The other machines can. Refuted, and [mended](lost-disks.md#all-nine-disks). |
 

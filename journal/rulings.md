@@ -55,7 +55,7 @@ The tests had an excuse for each of the first three.
 
 ## What rulings do not mend
 
-Both of these keep data too long, and neither was attempted in code at the time. Both arguments were later refuted, in [X101](bugs/X101-limiter-never-expired.md) and [N7](bugs/N7-expired-increments-count.md).
+Both of these keep data too long, and neither was attempted in code at the time. Both were tried later. The fix of [N7](bugs/N7-expired-increments-count.md) held, and [that of F5v](bugs/X101-limiter-never-expired.md) was taken out again.
 
 - **F5v: a limiter's count never expires** if its second `INCR` comes after a deadline that has yet to arrive. That `INCR` could be given the TTL's length. But the same two commands are also
   a counter whose key expired and was begun again with no TTL, which is just what one server would have stored. To expire it would destroy an acknowledged write that was told of no TTL, against rule 3.

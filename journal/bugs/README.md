@@ -173,7 +173,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [X12: A purge took the TTL off a field, though that TTL was not lost](X12-purge-took-a-fields-ttl.md)
 - [N5: A watched transaction overwrote a weaker SET that overtook it](N5-watch-overtaken.md)
 - [X100: Increments that overflowed only together wrapped round](X100-count-wrapped-round.md)
-- [X101: A rate limiter's count never expired](X101-limiter-never-expired.md)
+- [X101: A rate limiter's count never expires (a limit, whose fix destroyed increments)](X101-limiter-never-expired.md)
 - [X102: A key that is extended at the last moment seems to expire elsewhere (open)](X102-extension-at-the-last-moment.md)
 - [X103: A key's earlier life returns when two later deadlines prove removed (open)](X103-forgotten-deadline.md)
 - [N7: Expired increments went on counting](N7-expired-increments-count.md)

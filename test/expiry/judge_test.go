@@ -33,8 +33,6 @@ type judge struct {
 	// broken has the story up to the first breach of each promise, and met counts rare cases.
 	broken map[string]string
 	met    map[string]int
-	// counts means that the key is a value or a count.
-	counts bool
 	// upgrading means that some writes went by the rules from before leases, which gave them other lifetimes.
 	upgrading bool
 	// takenBeforeLeases has the items that a copy found expired while it went by the earlier rules, which destroy more.
@@ -68,8 +66,6 @@ type promise struct {
 	// told has the choices whose deadlines an addition may have found on the key, and lasts is the latest of those ends.
 	told  deeds
 	lasts moment
-	// window, unless zero, is the deadline that it may give its own log's increments, since the whole count had outlived one unawares.
-	window moment
 }
 
 func (d *deed) knows(other *deed) bool { return d.had.has(other) }
@@ -147,31 +143,6 @@ func (j *judge) notePromise(d *deed) {
 	if d.chooses {
 		d.lasts = d.until
 	}
-	if exists && d.ruled && j.counts && (d.verb == add || d.verb == correct) {
-		j.noteWindow(d)
-	}
-}
-
-// noteWindow looks for a TTL that was given to a bare count, and that has left only increments which were not told that they made the key.
-func (j *judge) noteWindow(d *deed) {
-	shows := func(v view, is func(*deed) bool) bool {
-		return j.knowsAny(d, func(w *deed) bool { return v.has(w) && is(w) })
-	}
-	if shows(d.before, func(w *deed) bool { return w.sets || w.makes }) {
-		return
-	}
-	for _, c := range j.known(d, func(c *deed) bool { return c.verb == expire && d.sawCome(c) && !j.replaced(c, d) }) {
-		d.window = d.at + c.until - c.at
-	}
-}
-
-// windowTook reports whether a write may have gone at such a deadline, which its own log gave it or told it of.
-func (j *judge) windowTook(w, r *deed, lastCovered moment) bool {
-	return w.verb == add && j.knowsAny(r, func(k *deed) bool {
-		given := k.origin == w.origin && k.after.has(w) && k.at >= lastCovered
-		told := w.knows(k) && !w.makes && w.at < k.window
-		return k.window != 0 && k.window <= r.at && (given || told)
-	})
 }
 
 // noteFound is for a request to a key that exists, and has had a deadline.
@@ -255,7 +226,7 @@ func (j *judge) mayHide(w, r *deed) bool {
 			lastCovered = x.at
 		}
 	}
-	return j.windowTook(w, r, lastCovered) || j.knowsAny(r, func(c *deed) bool {
+	return j.knowsAny(r, func(c *deed) bool {
 		if !c.chooses || c.until <= w.at || c.until > r.at || c.at < lastCovered {
 			return false
 		}
@@ -378,8 +349,8 @@ func (j *judge) revives(d, w, a, b *deed) bool {
 }
 
 func (j *judge) judgeOwnWrite(r *deed) {
-	if r.verb == correct { // what it hides is judged at the next request
-		j.expect(likeRedis, r.after.shown&^r.before.shown == 0 && (r.after.end >= r.before.end || r.after.end >= r.window-1))
+	if r.verb == correct { // it may bring the end forward, and what that hides is judged at the next request
+		j.expect(likeRedis, r.after.shown&^r.before.shown == 0)
 		return
 	}
 	want := r.before.shown
@@ -405,7 +376,7 @@ func (j *judge) judgeOwnWrite(r *deed) {
 	case r.before.shown == 0:
 		j.expect(likeRedis, r.after.end == never)
 	default:
-		j.expect(likeRedis, r.after.end >= r.before.end || (r.window != 0 && r.after.end >= r.window-1))
+		j.expect(likeRedis, r.after.end >= r.before.end)
 	}
 }
 
@@ -425,6 +396,6 @@ func (j *judge) judgePair(a, b *deed, unremoved uint64) {
 		return
 	}
 	j.expect(truthful, lost == 0 || anyNews(func(d *deed) bool {
-		return d.sets || (d.chooses && d.until <= b.at) || d.endsLifetime || d.verb == correct || (d.window != 0 && d.window <= b.at)
+		return d.sets || (d.chooses && d.until <= b.at) || d.endsLifetime || d.verb == correct
 	}))
 }

@@ -22,17 +22,6 @@ func TestIncrementsGoAtAnUnheardDeadlineThoughTheyArriveMerged(t *testing.T) {
 	p.wantAtLast(t, last)
 }
 
-func TestAFieldThatIsAddedAfterAnUnheardDeadlineExpires(t *testing.T) {
-	known.Limit(t, "F5v", "the key is left as [1], and not as []")
-	p := newPlay(keytype.Hash)
-	p.hset(us, "hat")
-	p.heal()
-	p.expire(us, 3)
-	p.wait(5)
-	p.hset(ap, "scarf")
-	p.wantAtLast(t)
-}
-
 // Ap sees two later deadlines come, and so forgets the first. Both of those prove to have been moved.
 func TestAnOldLifeStaysGoneThoughTwoLaterDeadlinesWereRemoved(t *testing.T) {
 	known.Bug(t, "X103", "a write is shown only while some lifetime for it runs")

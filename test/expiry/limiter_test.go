@@ -15,21 +15,15 @@ type limiter struct {
 	window, gap moment // gap is the mean time between two hits in one region
 	// lag has how long each region's writes take to reach the others.
 	lag [3]moment
-	// background means that each region also writes its marks and corrections between the hits.
-	background bool
 }
 
-// run returns the most by which a count exceeded the hits in all regions over the last three windows,
-// and whether the key is left with no TTL once all has arrived.
-func (l limiter) run(length moment) (excess int64, lasts bool) {
+// run returns the most by which a count exceeded the hits in all regions over the last three windows.
+func (l limiter) run(length moment) (excess int64) {
 	random := rand.New(rand.NewPCG(1, 5))
 	p := newPlayAt(&mix{kind: keytype.Value}, version.Newest)
 	arrivals := map[moment][]func(){}
 	send := func(origin int, now moment) {
 		written := p.copies[origin].takeWritten()
-		if len(written) == 0 && now >= length {
-			return
-		}
 		arrivals[now+l.lag[origin]] = append(arrivals[now+l.lag[origin]], func() {
 			for _, write := range written {
 				p.copies[(origin+1)%3].merge(write)
@@ -39,7 +33,7 @@ func (l limiter) run(length moment) (excess int64, lasts bool) {
 	}
 	var hits []moment
 	var expireAt [3]moment
-	for now := moment(1); now < length || len(arrivals) > 0; now++ {
+	for now := moment(1); now < length; now++ {
 		for _, arrive := range arrivals[now] {
 			arrive()
 		}
@@ -49,7 +43,7 @@ func (l limiter) run(length moment) (excess int64, lasts bool) {
 		switch {
 		case expireAt[origin] == now:
 			c.write(now, fmt.Sprint("PEXPIRE k ", l.window))
-		case now < length && random.Int64N(int64(l.gap)) < 3:
+		case random.Int64N(int64(l.gap)) < 3:
 			hits = append(hits, now)
 			for hits[0] < now-3*l.window {
 				hits = hits[1:]
@@ -59,14 +53,10 @@ func (l limiter) run(length moment) (excess int64, lasts bool) {
 			if count == 1 {
 				expireAt[origin] = now + 3
 			}
-		case l.background:
-			c.settle(now)
-			c.correct(now)
 		}
 		send(origin, now)
 	}
-	left := &p.copies[us]
-	return excess, left.lastEnd() == never
+	return excess
 }
 
 // Nothing is reclaimed here, so a count that reached back to earlier windows could run to thousands.
@@ -79,24 +69,8 @@ func TestALimiterWithShortWindowsCountsOnlyRecentHits(t *testing.T) {
 		{window: 20, gap: 6, lag: [3]moment{20, 30, 40}},
 		{window: 1000, gap: 20, lag: [3]moment{2500, 2500, 2500}},
 	} {
-		if excess, _ := l.run(30_000); excess > 0 {
+		if excess := l.run(30_000); excess > 0 {
 			t.Errorf("%+v counted %d more than all the hits of three windows", l, excess)
-		}
-	}
-}
-
-// The hits are so few that a window often ends before another region has heard of it.
-func TestALimiterIsNeverLeftWithNoTTL(t *testing.T) {
-	for length := moment(100); length < 1500; length += 30 {
-		for _, l := range []limiter{
-			{window: 4, gap: 60, lag: [3]moment{20, 30, 40}},
-			{window: 10, gap: 30, lag: [3]moment{20, 30, 40}},
-			{window: 10, gap: 12, lag: [3]moment{5, 5, 200}},
-		} {
-			l.background = true
-			if _, lasts := l.run(length); lasts {
-				t.Errorf("%+v has no TTL after %d ms", l, length)
-			}
 		}
 	}
 }

@@ -92,7 +92,7 @@ func newPlay(kind keytype.Type) *play {
 	for origin := range p.copies {
 		p.copies[origin] = keyCopy{origin: cell.Origin(origin), version: version.Newest, record: newRecord()}
 	}
-	p.judge = judge{counts: kind == keytype.Value, story: &p.story, broken: map[string]string{}, met: map[string]int{}}
+	p.judge = judge{story: &p.story, broken: map[string]string{}, met: map[string]int{}}
 	return p
 }
 

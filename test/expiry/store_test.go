@@ -92,7 +92,7 @@ func (c *keyCopy) merge(encoded []byte) {
 	vector := reader.Vector()
 	reader.Must()
 	review := evaluate.ReviewMerge(c.record, delta.Parts, c.origin)
-	if c.record.Merge(delta.Parts, vector) && c.version >= version.Sixth && review.Calls(c.record, c.origin) {
+	if c.record.Merge(delta.Parts, vector) && c.version >= version.Sixth && review.Calls(c.record) {
 		c.noted, c.splits = true, append(c.splits, review.Splits...)
 	}
 }

@@ -89,10 +89,8 @@ func TestAKeyThatNeverHasADeadlineIsWrittenAsBeforeLeases(t *testing.T) {
 				writes[index] = append(writes[index], bytes.Join(d.writes, nil)...)
 			}
 		}
-		const carrying, joined = 0xc0, 0x20 // from version.Sixth, a tally's origin has these bits beside it
-		alike := func(a, b byte) bool {
-			return a == b || (later >= version.Sixth && a <= strong && b&^joined == a|carrying)
-		}
+		const carrying = 0xc0 // from version.Sixth, a tally's kind says that it has 128 bits
+		alike := func(a, b byte) bool { return a == b || (later >= version.Sixth && a <= strong && b == a|carrying) }
 		if !slices.EqualFunc(writes[0], writes[1], alike) {
 			t.Fatalf("seed %d: the two versions wrote\n%q and\n%q", seed, writes[0], writes[1])
 		}

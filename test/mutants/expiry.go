@@ -14,8 +14,6 @@ var expiryMutants = []mutant{
 		"model/cell/count.go", "!by.Carries || change == 0", "true"},
 	{"split", "TestIncrementsFromBeforeAnUnheardDeadlineStopCounting", "",
 		"model/cell/split.go", "before.live() && noted <", "false && noted <"},
-	{"window", "TestARateLimiterWithABriefWindowKeepsItsDeadline", "",
-		"model/cell/window.go", "if !last.window ||", "if true ||"},
 	{"purge-kept-deadline", "TestAPurgeLeavesAFieldAStrongTTLThatWasRenewedSince", "",
 		"model/cell/lease_repair.go", "added.knew < found.LostFrom || ", ""},
 	{"transaction-awaits-ttl", "TestATTLThatATransactionSetsJustAfterAChangeOfLeaderEndsOnTime", "",

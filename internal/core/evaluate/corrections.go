@@ -10,8 +10,7 @@ import (
 )
 
 // A merge can show that concurrent writes have left something to last too long. From version.Sixth a region corrects that by
-// a write of its own: a split of another log's total (cell/split.go), a lease for its own increments (cell/window.go), or the
-// end of a term of the strong log's (cell/strong_terms.go).
+// a write of its own: a split of another log's total (cell/split.go), or the end of a term of the strong log's (cell/strong_terms.go).
 
 // Review is what a region notes of a key before a merge, to tell whether that calls for a correction.
 type Review struct {
@@ -29,13 +28,13 @@ func ReviewMerge(record *table.Record, parts []cell.Part, own cell.Origin) Revie
 }
 
 // Calls comes after the merge.
-func (r Review) Calls(record *table.Record, own cell.Origin) bool {
+func (r Review) Calls(record *table.Record) bool {
 	if !record.Leased() {
 		return false
 	}
 	plain := record.Cell("")
 	term := plain.StrongTermInForce()
-	return r.Splits != nil || (term != 0 && term != r.strongTerm) || (record.LiveElements() == 0 && plain.OutlivesWindow(own))
+	return r.Splits != nil || (term != 0 && term != r.strongTerm)
 }
 
 func splitsFor(record *table.Record, parts []cell.Part, own cell.Origin) (splits []cell.Part) {
@@ -52,7 +51,7 @@ func splitsFor(record *table.Record, parts []cell.Part, own cell.Origin) (splits
 	return splits
 }
 
-// Correct returns the write of whatever a key still needs, of some splits and of the other corrections.
+// Correct returns the write of whatever a key still needs, of some splits and of the end of a strong term.
 func Correct(record *table.Record, splits []cell.Part, by cell.Author) []cell.Part {
 	w := Writer{record: record, by: by}
 	for _, part := range splits {
@@ -61,9 +60,6 @@ func Correct(record *table.Record, splits []cell.Part, by cell.Author) []cell.Pa
 		}
 	}
 	plain := record.Cell("")
-	if record.LiveElements() == 0 && plain.OutlivesWindow(by.Origin) {
-		w.putPlain(plain.Adding(by, w.found()))
-	}
 	if plain.StrongTermInForce() != 0 {
 		if ending := plain.EndingStrongTerms(firstStrongWrite(record)); !ending.IsZero() {
 			w.putPlain(ending)

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // The scripts here have no fault. Their lifetimes are shorter than the way between two regions.
@@ -29,6 +31,7 @@ func TestAStrongWriteGetsThroughToAKeyThatAnotherRegionKeepsSetting(t *testing.T
 // The second INCR sees the first, and so sets no TTL. It is made after the deadline, which has yet to arrive, and so must stay.
 func TestARateLimiterWithABriefWindowKeepsItsDeadline(t *testing.T) {
 	t.Parallel()
+	known.Limit(t, "F5v", `still gives "1"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		first, second := s.visit(ap), s.visit(us)

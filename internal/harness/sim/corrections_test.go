@@ -32,25 +32,6 @@ func TestIncrementsFromBeforeAnUnheardDeadlineStopCounting(t *testing.T) {
 	}
 }
 
-// The cut falls between the limiter's INCR and its EXPIRE.
-func TestARateLimiterWhoseTTLWasCutOffGetsOneMoreWindow(t *testing.T) {
-	t.Parallel()
-	stageWith(t, 1, fullSize, func(s scene) {
-		s.Sleep(4 * time.Second)
-		near, far := s.visit(us), s.visit(ap)
-		near.gets(causal, "INCR tries", "1")
-		s.Sleep(300 * time.Millisecond)
-		heal := s.isolate(s.in(ap)...)
-		near.gets(causal, "EXPIRE tries 5", "1")
-		s.Sleep(8 * time.Second)
-		far.gets(causal, "INCR tries", "2")
-		heal()
-		s.settlesOn("GET tries", "1")
-		s.Sleep(5 * time.Second)
-		s.settlesOn("GET tries", "nil")
-	})
-}
-
 // The DEL is made in a cut, so that it races the second strong field.
 func TestAStrongFieldExpiresThoughAnEarlierOneRacedTheExpireAndWasRemoved(t *testing.T) {
 	t.Parallel()

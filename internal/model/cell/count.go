@@ -88,9 +88,6 @@ func (c Cell) Add(by Author, change int64) Cell {
 		return Cell{tallies: []tally{own}}
 	}
 	own := c.ownTally(by, carrying)
-	if !own.live() {
-		own.joined = c.counted() && !c.present
-	}
 	amount, carry := own.total.wide().plus(widen(change)).split()
 	own.total = sum{stamp: by.Stamp, amount: amount, carry: carry}
 	return Cell{tallies: []tally{own}}

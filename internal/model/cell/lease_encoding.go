@@ -20,7 +20,6 @@ const (
 	hasDeletion = 1 << 24
 	hasSince    = 1 << 25
 	hasLeasing  = 1 << 26
-	isWindow    = 1 << 30
 )
 
 func (l *leases) mask() (mask uint64) {
@@ -41,9 +40,6 @@ func (l *leases) mask() (mask uint64) {
 		}
 		if l.choices[origin].leasing != 0 {
 			mask |= hasLeasing << origin
-		}
-		if l.choices[origin].window {
-			mask |= isWindow << origin
 		}
 	}
 	note(isRuled, l.ruled)
@@ -161,7 +157,7 @@ func decodeLeases(r *wire.Reader) *leases {
 	for origin := range Strong + 1 {
 		if mask&(hasChoice<<origin) != 0 {
 			stamp := r.ShortStamp()
-			l.choices[origin] = choice{stamp: stamp, until: decodeNear(r, stamp), from: decodeStamps(r, stamp), window: mask&(isWindow<<origin) != 0}
+			l.choices[origin] = choice{stamp: stamp, until: decodeNear(r, stamp), from: decodeStamps(r, stamp)}
 		}
 		if mask&(hasLeasing<<origin) != 0 {
 			l.choices[origin].leasing = Origins(r.Byte())

@@ -14,8 +14,6 @@ type Found struct {
 	Shown, Unleased bool
 	// Hidden means that it has hidden writes which this one leaves.
 	Hidden bool
-	// Count means that it shows no element, and that the write adds none.
-	Count bool
 	// Horizon is the time up to which its table may have dropped tombstones.
 	Horizon hlc.Timestamp
 	// Ruled means that its log is at version.Sixth.
@@ -83,11 +81,7 @@ func (c *Cell) Adding(by Author, found Found) Cell {
 	if found.Ruled {
 		written.ruled = by.Stamp
 	}
-	windowed := false
-	if found.Ruled && found.Shown && found.Count && added.until == hlc.Never {
-		added, windowed = s.withinWindow(c, &cover, by.Origin, added)
-	}
-	if found.Ruled && !windowed && written.replaced[by.Origin] < max(s.additions[by.Origin].stamp, 1) {
+	if found.Ruled && written.replaced[by.Origin] < max(s.additions[by.Origin].stamp, 1) {
 		added.earlier = s.outlasting(by.Origin, &added, found.Own)
 	}
 	written.additions[by.Origin] = added
@@ -209,7 +203,6 @@ func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 	if found.Ruled {
 		began = min(began, s.deletion.ofDeadline)
 		chosen.leasing = s.leasing()
-		chosen.window = found.Count && until != hlc.Never && s.opensWindow(c, &cover, by.Stamp)
 	}
 	for origin, from := range cover.From {
 		chosen.from[origin] = max(from, began)
