@@ -5,9 +5,11 @@ func init() { mutants = append(mutants, expiryMutants...) }
 // These are about watches, counts and followers that meet concurrent writes.
 var expiryMutants = []mutant{
 	{"backdate", "TestAWatchedTransactionOverwritesNoWeakerSetThatOvertookIt", "",
-		"core/agreed/backdating.go", "if !isBackdated {", "if true || !isBackdated {"},
+		"core/agreed/backdating.go", "if last < m.clock {", "if false && last < m.clock {"},
 	{"backdate-passed", "TestATransactionIsOfferedAgainIfItsKeyHasPassedItsStamps", "",
-		"core/agreed/backdating.go", "return passed <= before", "return true || passed <= before"},
+		"core/agreed/backdating.go", "else if lastChange(", "else if false && lastChange("},
+	{"backdate-unwatched", "TestWatchedTransactionsShareAKeyThatTakesStrongWrites", "",
+		"core/agreed/backdating.go", "last = max(last, m.lastChangeUnwatched(record))", "_ = record"},
 	{"backdate-watch", "TestAWatchNoticesABackdatedWriteThatWasRemoved", "",
 		"core/agreed/watch.go", "max(written[cell.Strong], m.floor)", "max(written[cell.Strong], m.clock)"},
 	{"count-carries", "TestACountIsTheTrueSumOfItsIncrements", "",

@@ -78,8 +78,8 @@ type transaction struct {
 	token   hlc.Vector
 	// end is later than all of its stamps.
 	end hlc.Timestamp
-	// backdated has the last stamp taken for each key whose writes are stamped as of the offer.
-	backdated map[string]hlc.Timestamp
+	// backdated is the last stamp taken, if the writes are stamped as of the offer, or else zero.
+	backdated hlc.Timestamp
 }
 
 // transact returns nil if the transaction has done nothing and must be sent again. The outcome then says why.

@@ -358,6 +358,20 @@ func (c *Cell) Closing(shown bool) Cell {
 	return Cell{leases: written.stored()}
 }
 
+// LastChange returns the latest time that a plain cell names for its value, its removal or its leases, other than deadlines yet to come.
+func (c *Cell) LastChange() hlc.Timestamp {
+	if !c.Leased() {
+		return c.Changed()
+	}
+	last := max(c.LastLeaseChange(), c.leases.deletion.ofDeadline)
+	for _, ruled := range c.leases.rulings {
+		if ruled != nil {
+			last = max(last, ruled.stamp)
+		}
+	}
+	return last
+}
+
 // LastLeaseChange returns the latest time that a plain cell's leases or value name, other than deadlines yet to come.
 func (c *Cell) LastLeaseChange() hlc.Timestamp {
 	last := max(c.leases.passed, c.Changed(), c.deadline.stamp, c.leases.ended.stamp)
