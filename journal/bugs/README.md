@@ -176,6 +176,8 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [X101: A rate limiter's count never expires (a limit, whose fix destroyed increments)](X101-limiter-never-expired.md)
 - [X102: A key that is extended at the last moment seems to expire elsewhere (open)](X102-extension-at-the-last-moment.md)
 - [X103: A key's earlier life returns when two later deadlines prove removed (open)](X103-forgotten-deadline.md)
+- [X200: A watched transaction had two stamps, and starved beside a busy key](X200-two-stamps-and-endless-offers.md)
+- [X201: One count past 64 bits kept a whole backup from being restored](X201-wide-count-spoiled-a-backup.md)
 - [N7: Expired increments went on counting](N7-expired-increments-count.md)
 - [N8a: An addition to a restored key gave all of its parts the longest lifetime](N8a-restored-parts-join.md)
 - [X1: A restarted region expired keys that had been extended while it was down](X1-restarted-region-expired-keys.md)

@@ -87,11 +87,11 @@ func (w *Writer) importIncrement(name string, amount []byte, began hlc.Timestamp
 		}
 		return valid
 	}
-	change, err := strconv.ParseInt(string(amount), 10, 64)
+	written, valid := cell.Cell{}.AddText(w.by, amount)
 	if old := w.record.Cell(name); old.LastWrite() <= began {
-		w.put(name, cell.Cell{}.Add(w.by, change))
+		w.put(name, written)
 	}
-	return err == nil
+	return valid
 }
 
 var replyBadParts = errorReply(command.Invalid, "these are not the parts of a key, in the order of their deadlines")

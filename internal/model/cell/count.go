@@ -40,6 +40,21 @@ func (a wide) text() []byte {
 	return number.Lsh(number, 64).Add(number, big.NewInt(amount)).Append(nil, 10)
 }
 
+// parseWide reports false for text that is no integer of 128 bits.
+func parseWide(text []byte) (wide, bool) {
+	const longest = 40
+	if len(text) > longest {
+		return wide{}, false
+	}
+	number, ok := new(big.Int).SetString(string(text), 10)
+	if !ok {
+		return wide{}, false
+	}
+	high := new(big.Int).Rsh(number, 64)
+	low := number.Sub(number, new(big.Int).Lsh(high, 64))
+	return wide{uint64(high.Int64()), low.Uint64()}, high.IsInt64()
+}
+
 func (s *sum) wide() wide { return wide{uint64(s.amount>>63 + s.carry), uint64(s.amount)} }
 
 // counts reports whether a tally's amounts are integers, and not scores.
@@ -70,6 +85,13 @@ func (c Cell) Integer() (count int64, ok bool) {
 	return count, ok && carry == 0
 }
 
+// CountBeyond returns the text of how much more one count is than another, which may be out of range. It reports false if either is no count.
+func (c Cell) CountBeyond(other Cell) (text []byte, ok bool) {
+	ours, isCount := c.count()
+	theirs, otherIsCount := other.count()
+	return ours.minus(theirs).text(), isCount && otherIsCount
+}
+
 // parseCanonical accepts only the spelling that Redis does: no plus sign, no leading zero.
 func parseCanonical(text []byte) (int64, bool) {
 	var buffer [20]byte
@@ -87,8 +109,21 @@ func (c Cell) Add(by Author, change int64) Cell {
 		own.total = sum{stamp: by.Stamp, amount: own.total.amount + change}
 		return Cell{tallies: []tally{own}}
 	}
+	return c.addWide(by, widen(change))
+}
+
+// AddText is Add for a change that may be out of range, as a part of a backup's count can be. It reports false if that is no integer.
+func (c Cell) AddText(by Author, text []byte) (written Cell, ok bool) {
+	change, ok := parseWide(text)
+	if amount, carry := change.split(); carry == 0 {
+		return c.Add(by, amount), ok
+	}
+	return c.addWide(by, change), ok && by.Carries
+}
+
+func (c Cell) addWide(by Author, change wide) Cell {
 	own := c.ownTally(by, carrying)
-	amount, carry := own.total.wide().plus(widen(change)).split()
+	amount, carry := own.total.wide().plus(change).split()
 	own.total = sum{stamp: by.Stamp, amount: amount, carry: carry}
 	return Cell{tallies: []tally{own}}
 }

@@ -92,6 +92,7 @@ func (p *partedKey) appendItems(page archive.Page, found placed, asked Parts) ar
 		item.Value = shown[0].Value()
 		return page.Append(item.OfPart(last))
 	}
+	increment := []byte(evaluate.ImportedIncrement + found.Name)
 	for part, then := range shown {
 		item.Value = then.Value()
 		if part+1 < len(shown) {
@@ -100,13 +101,15 @@ func (p *partedKey) appendItems(page archive.Page, found placed, asked Parts) ar
 			}
 			if scored {
 				item.Value = resp.AppendFloatText(nil, then.Score()-shown[part+1].Score())
-			} else if count, isCount := then.Integer(); isCount {
-				later, _ := shown[part+1].Integer()
-				item.Value = strconv.AppendInt(nil, count-later, 10)
+			} else if gone, isCount := then.CountBeyond(shown[part+1]); isCount {
+				item.Value = gone
+				if _, err := strconv.ParseInt(string(gone), 10, 64); err != nil { // as a value it would take no increment
+					item.Name = increment
+				}
 			}
 		}
 		page = page.Append(item.OfPart(part))
-		item.Name = []byte(evaluate.ImportedIncrement + found.Name)
+		item.Name = increment
 	}
 	return page
 }
