@@ -18,7 +18,8 @@ These are the existing tests that were changed or removed after 589c5d0e. A mode
 | The tests of a full disk, of work, and of an outdated copy | They pass a count of shards, pay for earlier scripts, and write in the copy's version. | The same assertions. |
 | The manual's checkout | It has two more steps to crash at, and demands an empty cart. | Stricter. |
 | `TestAKeyThatNeverHasADeadlineIsWrittenAsBeforeLeases` | At version 6, a tally's origin may have new bits. | Looser by design. It allows those bits on any byte that could be an origin, but version 5 is still compared exactly. |
-| The judge of expiry | It allows a count's window and a split, and demands a split where one is owed. X11's excuse is gone. | Stricter on what must go, and **looser on one rule:** a key may go sooner than its `TTL` said after any correction, even one that hid nothing. A write that goes is still judged by `mayHide`, which excuses only increments under a window. It was not tightened. |
+| The judge of expiry | It allows a split, and demands one where it is owed. X11's excuse is gone. | Stricter on what must go, and **looser on one rule:** after any correction a key may go sooner than its `TTL` said, even if the correction hid nothing. A write that goes is still judged by `mayHide`. It was not tightened. |
+| The tests of a count's window | They came and went with that code, and F5v's mark is back. | As at 589c5d0e. The marked test of F5v for a hash went too, though that limit remains. |
 | N7's marked test | Its writes arrive merged. | As strict. The old scene is now a passing test. |
 | The mutants | Several follow moved code, and `unwitnessed-set-right` names a new test. | They break the same rules. They were not run again for this page. |
 
