@@ -22,7 +22,7 @@ func (t *transaction) runSteps(c *command.Command, steps []command.Step) []byte 
 	}
 	running := evaluate.Transaction{
 		Work:     evaluate.Work{Tally: &m.tally, RecordOf: t.inHand.turnTo, Run: t.run},
-		Compiled: &m.compiled, Version: m.version, Date: now.Add(-m.reading.Lead), Seed: seedAt(m.clock),
+		Compiled: &m.compiled, Version: m.version, Date: scriptDate(now.Add(-m.reading.Lead), m.nextDate), Seed: seedAt(m.clock),
 	}
 	m.table.BeginTally(&m.tally)
 	m.writer.Scripted = m.version >= version.Sixth && c.HasScript()
@@ -31,10 +31,23 @@ func (t *transaction) runSteps(c *command.Command, steps []command.Step) []byte 
 	m.table.EndTally()
 	if m.version >= version.Sixth {
 		m.scriptDebt.add(running.Written(), c.Size(), running.Scripts())
+		m.nextDate = running.Date
 	}
 	t.inHand.record.Handle(running.Meter().Effort())
 	m.outcome.ScriptsCost = max(running.Meter().Took(), evaluate.PassedCost(&m.tally))
 	return reply
+}
+
+// mostDateLead is how far TIME may be ahead of the clocks in order to keep rising. After a longer step back it follows them,
+// since to stand still for hours would stop every window that a script measures.
+const mostDateLead = time.Second
+
+// scriptDate returns what TIME gives to a script, given the least that is later than the last script's.
+func scriptDate(now, next hlc.Timestamp) hlc.Timestamp {
+	if next > now.Add(mostDateLead) {
+		return now
+	}
+	return max(now, next)
 }
 
 func seedAt(stamp hlc.Timestamp) uint64 { return uint64(stamp) * 0x9e3779b97f4a7c15 >> 32 }
@@ -44,6 +57,7 @@ type unloggedScripts struct {
 	compiled script.Cache
 	// seededAt grows with each run, so that no two draw the same numbers.
 	seededAt hlc.Timestamp
+	nextDate hlc.Timestamp
 	unpaid   time.Duration
 }
 
@@ -51,8 +65,10 @@ func (m *Machine) runUnlogged(now hlc.Timestamp, steps []command.Step) []byte {
 	u := &m.unlogged
 	u.seededAt = max(u.seededAt+1, now)
 	u.compiled.BeginEntry()
-	running := evaluate.Transaction{Compiled: &u.compiled, Version: version.Newest, Date: now.Add(-m.reading.Lead), Seed: seedAt(u.seededAt)}
+	date := scriptDate(now.Add(-m.reading.Lead), u.nextDate)
+	running := evaluate.Transaction{Compiled: &u.compiled, Version: version.Newest, Date: date, Seed: seedAt(u.seededAt)}
 	reply := running.RunSteps(steps)
+	u.nextDate = running.Date
 	u.unpaid += running.Meter().Took()
 	return reply
 }

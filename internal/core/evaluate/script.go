@@ -91,7 +91,7 @@ type Transaction struct {
 	Work
 	Compiled *script.Cache
 	Version  version.Number
-	// Date is what TIME gives, and Seed starts math.random.
+	// Date is what TIME gives, and Seed starts math.random. From version.Sixth, each script leaves Date a microsecond later.
 	Date hlc.Timestamp
 	Seed uint64
 
@@ -157,7 +157,11 @@ func (t *Transaction) runScript(step *command.Step) []byte {
 	for _, argument := range input.Arguments {
 		t.amplified -= len(argument)
 	}
-	return t.Compiled.Run(input, &t.meter, func(words [][]byte) []byte { return t.call(step, words) })
+	reply := t.Compiled.Run(input, &t.meter, func(words [][]byte) []byte { return t.call(step, words) })
+	if t.Version >= version.Sixth {
+		t.Date++
+	}
+	return reply
 }
 
 func (t *Transaction) call(caller *command.Step, words [][]byte) []byte {
