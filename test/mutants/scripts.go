@@ -22,7 +22,7 @@ var scriptMutants = []mutant{
 	{"lua-crowded", "TestLuaBeginsOnlyIfTombstonesLeaveItRoom", "",
 		"core/evaluate/transaction.go", "return crowdsScripts(recordOf, steps, active)", "return nil"},
 	{"lua-priced", "TestAFloodOfSlowLuaIsRationed", "",
-		"core/replica/strong.go", " + r.agreed.ScriptsCost(&c.Command)", " + min(r.agreed.ScriptsCost(&c.Command), evaluate.Negligible)"},
+		"core/replica/strong.go", " + c.scriptsPrice", " + min(r.agreed.ScriptsCost(&c.Command), evaluate.Negligible)"},
 	{"lua-charged", "TestAFloodOfSlowLuaIsRationed", "",
 		"core/replica/strong.go", "r.chargeScripts(c, outcome.ScriptsCost)", ""},
 	{"lua-cached-effort", "TestEffortDoesNotDependOnWhatIsCached", "",

@@ -130,12 +130,21 @@ func (s share) affords() bool {
 
 func (r *ration) affords(own *account) bool { return own.owed <= mostCredit && r.owed <= mostOwed }
 
-func (s share) spend(cost time.Duration) {
+// spend returns how much of the cost has become a debt.
+func (s share) spend(cost time.Duration) (paid time.Duration) {
 	if s.ration != nil {
 		own := s.account()
-		cost = min(cost, mostCredit+mostDebt-own.owed)
-		own.owed, s.ration.owed = own.owed+cost, s.ration.owed+cost
+		paid = min(cost, mostCredit+mostDebt-own.owed)
+		own.owed, s.ration.owed = own.owed+paid, s.ration.owed+paid
 	}
+	return paid
+}
+
+// refund takes back some of what spend returned, unless that has been repaid already.
+func (s share) refund(paid time.Duration) {
+	own := s.account()
+	paid = min(paid, own.owed)
+	own.owed, s.ration.owed = own.owed-paid, s.ration.owed-paid
 }
 
 func (t *tally) noteWaiting(count, size int) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/timeline"
@@ -58,8 +59,12 @@ func (r *Replica) outdated(c *Call, view agreed.RegionView, bringsWrites bool) b
 }
 
 // chargeScripts has a call's ration pay for whatever its scripts cost beyond its price, as those that are new to the node may.
+// A series was priced by all of its scripts, and may have run few. It gets back what it paid for the others.
 func (r *Replica) chargeScripts(c *Call, cost time.Duration) {
+	share := r.Rations.of(c.Request, c.price)
 	if cost > c.price {
-		r.Rations.of(c.Request, c.price).spend(cost - c.price)
+		share.spend(cost - c.price)
+	} else if excess := c.paid - (c.price - c.scriptsPrice + cost); excess >= evaluate.Negligible && command.IsSeries(c.Steps()) {
+		share.refund(excess)
 	}
 }

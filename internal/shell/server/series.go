@@ -24,7 +24,7 @@ func (p *pipeline) gatherSeries(first *call, now time.Duration) {
 		return
 	}
 	policy, count := p.server.config.Guard.Policy(), 0
-	for count < len(s.held) && s.held[count].user == first.user && s.held[count].policy == policy && series.Add(&s.held[count].request) {
+	for count < len(s.held) && count+1 != s.seriesLength && s.held[count].user == first.user && s.held[count].policy == policy && series.Add(&s.held[count].request) {
 		count++
 	}
 	if count == 0 {
@@ -66,6 +66,7 @@ func (s *session) asChain(first *call, response command.Response) command.Respon
 		requests = append(requests, &link.request)
 	}
 	responses := response.SplitSeries(requests)
+	s.noteSeries(len(requests), len(responses))
 	for index, link := range s.links[:len(responses)-1] {
 		if link.request.Sole {
 			responses[1+index] = responses[1+index].OfSoleStep()
@@ -73,4 +74,14 @@ func (s *session) asChain(first *call, response command.Response) command.Respon
 	}
 	responses[0].Chain = responses[1:]
 	return responses[0]
+}
+
+// noteSeries keeps the next series near the length that the log will run. Each is carried and priced whole, so to
+// send all that waits every time would cost the square of its length.
+func (s *session) noteSeries(sent, run int) {
+	if run < sent {
+		s.seriesLength = run + 1
+	} else if sent == s.seriesLength {
+		s.seriesLength *= 2
+	}
 }
