@@ -87,8 +87,13 @@ func restartByScript(script string, output io.Writer) restartFunc {
 		}
 		shell := exec.CommandContext(ctx, "sh", "-c", "trap '' INT; "+script)
 		shell.Env = append(os.Environ(), "NODE="+member.Name, "HOST="+host)
-		shell.Stdout = output
-		shell.Stderr = output
+		relayed, done, err := relay(output)
+		if err != nil {
+			return err
+		}
+		defer done()
+		shell.Stdout = relayed
+		shell.Stderr = relayed
 		// Ctrl-C must not end it between stopping a node and starting it.
 		if err := runAsJob(shell); err != nil {
 			return fmt.Errorf("the command failed: %w", errors.Join(err, ctx.Err()))
