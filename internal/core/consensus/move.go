@@ -104,13 +104,22 @@ func (g *Group) source() (from topology.NodeID, wanted bool) {
 	if g.log.Last() != raftlog.Genesis {
 		return topology.Nobody, false
 	}
-	// From the end, since a leaver or a follower has less to do than the leader.
-	for _, id := range slices.Backward(g.neighbours) {
-		if a := g.member.rejoin.answers[id]; a.Votes() && g.Peers.Alive(id) {
-			return id, true
+	current := func(id topology.NodeID) bool { return g.member.rejoin.answers[id].Votes() && g.Peers.Alive(id) }
+	if !slices.ContainsFunc(g.neighbours, current) {
+		return topology.Nobody, false
+	}
+	from = topology.Nobody
+	for _, candidates := range [...][]topology.NodeID{g.neighbours, g.config.Roster} {
+		// From the end, since a leaver or a follower has less to do than the leader.
+		for _, id := range slices.Backward(candidates) {
+			if current(id) && g.canCheckpoint(id) {
+				return id, true
+			} else if current(id) && from == topology.Nobody {
+				from = id
+			}
 		}
 	}
-	return topology.Nobody, false
+	return from, true
 }
 
 // allows reports whether the leader may carry out a join.

@@ -62,6 +62,12 @@ func (g *Group) freezeForSnapshot(ready func(transfer.Frozen)) {
 	})
 }
 
+// canCheckpoint reports whether a machine is sure to write the checkpoint with which a snapshot begins.
+// One that is not may still have its vote.
+func (g *Group) canCheckpoint(machine topology.NodeID) bool {
+	return g.Peers.Room(machine) < peers.Exhausted && !g.Peers.Hung(machine)
+}
+
 func frozenGeneration(view disk.View, generation disk.Space, mark []byte) transfer.Frozen {
 	return transfer.Frozen{View: view, Prefix: generation.Prefix, End: generation.Sub(archiveSpace).Prefix, Header: mark}
 }
