@@ -532,6 +532,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [U202: Ctrl-C left a node down if a rolling restart was logged with `tee`](U202-ctrl-c-through-tee.md)
 - [U203: `remove` and `drain` never ended for a node whose disk was full](U203-copying-a-full-node.md)
 - [U204: The manual's checkout can swallow a later addition (open)](U204-checkout-swallows-an-addition.md)
+- [U205: A move beside a deaf follower held up the streams into its region](U205-move-slowed-the-streams.md)
 - [O3: `reload` confirmed files that had not arrived](O3-reload-confirmed-old-files.md)
 - [O4: A key was retired while a region still signed with it](O4-retire-in-a-cut.md)
 - [O5: An interrupted `remove` never removed the machine](O5-interrupted-remove.md)

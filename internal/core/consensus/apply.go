@@ -177,7 +177,7 @@ func (g *Group) AppliedByMajority() uint64 {
 		}
 	}
 	slices.Sort(reached)
-	needed := min(len(g.config.Roster)/2, len(reached))
+	needed := min(g.config.Seats/2, len(reached)) // a move lengthens the roster, but adds no vote
 	if needed == 0 {
 		return g.applied.Index
 	}
