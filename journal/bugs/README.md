@@ -549,6 +549,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [R21: A lost `SET` returns over a later `SET` and `DEL` (open)](R21-lost-set-returns-over-a-del.md)
 - [R100: `trust-disks` does not bring back writes after the clocks were off (open)](R100-word-brings-back-no-writes.md)
 - [R101: A restart forgot the clock that came with `trust-disks`](R101-word-was-not-saved.md)
+- [R200: Two regions became sure of a time that their witness contradicted](R200-sure-against-the-witness.md)
 - [X20: In a cut, a follower of a refilled stream could not get past its first entry](X20-follower-behind-hidden-entries.md)
 - [A210: A backlog of cold keys stalls the regions that were not cut off (open)](A210-cold-backlog-stalls-healthy-regions.md)
 - [A211: A leader on a slow link kept its leads, and stopped its region](A211-leader-on-a-thin-link.md)

@@ -9,9 +9,10 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// This file has rule 3 of time.go: what the nodes recall can only lower the time that the wall clocks give after an outage.
+// This file has rule 3 of time.go: what the nodes recall corrects the time that the wall clocks give after an outage.
 //
 //   - A machine that has not rebooted has measured the outage by a monotonic clock, as a running node would have. One is enough.
+//     Nothing else that they recall can raise the time.
 //   - What most wall clocks had gained is best known to the node that saw them last. The others wait for it to decide.
 //   - What one machine's wall clock said as its process started counts only as a vote.
 //   - That may count too little of the outage, which is harmless only if nobody knows better. So nodes that go on
@@ -88,7 +89,7 @@ func (p *knowledge) afterOutage(walls bounds, by witness) bounds {
 	told := p.withinRecalled(bounds{walls.low - max(own, p.lastLead().by), walls.high - own, true})
 	switch by {
 	case uptimeWitness:
-		return told.within(slices.MinFunc(p.pollUptimes(), byHigh))
+		return p.raiseToUptimes(told).within(slices.MinFunc(p.pollUptimes(), byHigh))
 	case operatorWitness:
 		return p.byOperator(told, walls)
 	}
@@ -106,6 +107,23 @@ func (p *knowledge) pollUptimes() (uptimes []bounds) {
 		}
 	}
 	return uptimes
+}
+
+// raiseToUptimes raises bounds that leave out some of the outage that another machine has measured.
+// That machine says only the latest that the time can be. The earliest is less by its drift since it was last sure.
+func (p *knowledge) raiseToUptimes(told bounds) bounds {
+	now := p.clock.Elapsed()
+	for id := range p.all {
+		if other := &p.all[id]; other.latest.known && other.lead.seenAt != 0 {
+			drift := 2 * max(0, other.latest.low-offsetOf(other.lead.seenAt, now)) / slewDivisor
+			if earliest := (bounds{other.latest.low - drift, other.latest.high - drift, true}); told.high < earliest.low {
+				told = earliest
+			} else {
+				told.low = max(told.low, earliest.low)
+			}
+		}
+	}
+	return told
 }
 
 func byHigh(a, b bounds) int { return cmp.Compare(a.high, b.high) }

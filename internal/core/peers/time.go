@@ -166,8 +166,9 @@ func (p *knowledge) calibrate() {
 		}
 	} else {
 		told = p.askTime(kept, walls)
-		if sure = told.known && told.high-told.low <= micros(sureWithin); sure {
-			told.low = told.estimate(p.vitals.wall.low)
+		estimate := told.estimate(p.vitals.wall.low)
+		if sure = told.known && told.high-told.low <= micros(sureWithin) && !p.contradictsWord(estimate); sure {
+			told.low = estimate
 		}
 		if kept = max(kept, told.low); !told.known {
 			kept = p.countOutage(kept)

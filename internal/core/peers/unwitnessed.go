@@ -81,6 +81,10 @@ func (p *knowledge) uncounted(kept offset, told bounds) time.Duration {
 		return 0
 	case word.clock.known: // if most clocks were behind the cluster's time, a right one is too
 		latest = p.latestBy(word.clock)
+		// The word may have been slow to arrive, so it does not overrule clocks that it bears out.
+		if recalled := p.pollRecalled().median(); told.known && recalled.known && recalled.low <= word.clock.low+micros(OperatorTolerance) {
+			latest = max(latest, recalled.low)
+		}
 	case told.known || !p.anyoneRecalls():
 		return 0
 	default:

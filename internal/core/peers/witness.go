@@ -71,6 +71,9 @@ const OperatorTolerance = 2 * time.Second
 // byOperator widens what the wall clocks tell of the time, for nodes that go on without some machine on an operator's word.
 func (p *knowledge) byOperator(told, walls bounds) bounds {
 	operator, tolerance := p.time.word.clock.low, micros(OperatorTolerance)
+	if p.absentMayServe() {
+		tolerance = 0
+	}
 	if operator < told.low-tolerance {
 		told.low = operator // the wall clocks may have jumped ahead
 	}
@@ -83,6 +86,24 @@ func (p *knowledge) byOperator(told, walls bounds) bounds {
 		}
 	}
 	return told
+}
+
+// absentMayServe reports whether the unheard machines may be writing by the true time, so that any difference between the clocks matters.
+// One machine cannot, while others of its region are heard.
+func (p *knowledge) absentMayServe() bool {
+	var heard [hlc.Regions]bool
+	for id := range topology.NodeID(len(p.cluster.Nodes)) {
+		if id == p.self || p.all[id].wall.known {
+			heard[p.cluster.Nodes[id].Region] = true
+		}
+	}
+	living, _ := p.countUnheard()
+	return living > 1 || living == 1 && slices.Contains(heard[:], false)
+}
+
+// contradictsWord reports whether a node that became sure of a time would then stamp writes earlier than an operator's clock.
+func (p *knowledge) contradictsWord(estimate offset) bool {
+	return p.witness() == operatorWitness && p.absentMayServe() && estimate < p.time.word.clock.low-micros(stampSlack)
 }
 
 // asksStrangers reports whether this node should hear even the machines that are not its neighbours. One node that has
