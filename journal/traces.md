@@ -17,6 +17,7 @@ For a week after a hole opens, every region keeps **traces** (`regional/data_tra
 | --- | --- | --- |
 | An id of the region that has the hole | Its write is stamped within one window of the hole, and enters the ledger | That a lost write with this id was repeated. If there is none, it was not. |
 | A value that was set after the hole began | Its tombstone is collected | That a lost value with an earlier stamp has been overwritten. |
+| A deadline that was chosen after the hole began, and ended its key as its last lease | The key's tombstone is collected | That it has taken the key's lost writes, if all of them were made before it was chosen. |
 
 ## Why it is safe
 
@@ -55,3 +56,4 @@ After a region has lost power, each of a shard's replicas writes a row of about 
 They take no memory once a checkpoint has them. A redo reads the disk up to twice for each lost value and id. With no hole, a write with an id pays one more comparison. The header has four more numbers.
 
 So the two bugs stay for disks that return after over a week, and on a shard that has been busier than that.
+The traces also leave out [some keys that have expired](bugs/R201-expired-key-returns.md), and [the totals of counts that were removed](bugs/R202-removed-count-and-lost-increment.md).

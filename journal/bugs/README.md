@@ -550,6 +550,9 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [R100: `trust-disks` does not bring back writes after the clocks were off (open)](R100-word-brings-back-no-writes.md)
 - [R101: A restart forgot the clock that came with `trust-disks`](R101-word-was-not-saved.md)
 - [R200: Two regions became sure of a time that their witness contradicted](R200-sure-against-the-witness.md)
+- [R201: A redo brings back a key that has expired (open)](R201-expired-key-returns.md)
+- [R202: A redo is wrong about a count that was removed (open)](R202-removed-count-and-lost-increment.md)
+- [R203: The simulator takes a write that a strong log keeps for destroyed (open)](R203-strong-log-keeps-a-destroyed-write.md)
 - [X20: In a cut, a follower of a refilled stream could not get past its first entry](X20-follower-behind-hidden-entries.md)
 - [A210: A backlog of cold keys stalls the regions that were not cut off (open)](A210-cold-backlog-stalls-healthy-regions.md)
 - [A211: A leader on a slow link kept its leads, and stopped its region](A211-leader-on-a-thin-link.md)

@@ -21,6 +21,8 @@ var holeMutants = []mutant{
 	{"reserve-doubt-remade", "TestALostEndIsFoundThoughItsKeyHadBeenDeletedAndMadeAgain", "", "core/agreed/reservations.go", " && !offered.Live()", ""},
 	{"owed-despite-strike", "TestAStrikeGivesUpNoDisksThatReturnBesideALaterOne", "", "core/consensus/aside.go", " && 1+len(g.othersThatStayOut()) <= g.config.Seats/2", ""},
 	{"trace-value", "TestASetThatComesBackYieldsToALaterOneThatWasDeleted", "", "core/regional/data_deletions.go", "d.tracedSince()", "hlc.Never"},
+	{"trace-expiry", "TestWritesThatComeBackYieldToALaterDeadlineThatHasPassed", "", "core/regional/redo.go", "chosen > old.Vector()[m.region]", "chosen == hlc.Never"},
+	{"trace-expiry-tombstone", "TestWritesThatComeBackYieldToALaterDeadlineThatHasPassed", "", "core/regional/redo.go", `, record.Cell("").ExpiredByChoiceAt()`, ""},
 	{"trace-lifetime", "TestASetThatComesBackYieldsToALaterOneThatWasDeleted", "", "core/evaluate/redo.go", `, trailOf("").Overwritten`, ""},
 	{"trace-id", "TestALostWriteThatWasRepeatedCountsOnce", "", "core/regional/data_traces.go", "d.fileTrace(tableNumber, idTrace, key, scopedID, stamp)", ""},
 	{"trace-copied", "TestTracesOutlastTheDisksThatFirstHadThem", "", "core/regional/repair_copy.go", "r.data.importTrace(number, name, row)", ""},

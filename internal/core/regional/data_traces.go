@@ -19,6 +19,7 @@ import (
 // has opened in any stream (holes.go), a table keeps a trace of each:
 //
 //   - of a value that was set since, with its stamp, once its tombstone is collected;
+//   - of a deadline that was chosen since and has ended its key, with the stamp of that choice, at the same time;
 //   - of an id that the hole's region has used within a window of it, and so perhaps to repeat a lost write.
 //
 // Traces are copied and given up with their table. They are named by hashes, so an erasure need not find them.
@@ -27,7 +28,7 @@ import (
 // UsualTraceLife is a new machine's TraceLife.
 const UsualTraceLife = 7 * 24 * time.Hour
 
-// mostTraces bounds those of values in one period, and those of ids.
+// mostTraces bounds those of values and deadlines in one period, and those of ids.
 const mostTraces = 1 << 18
 
 // traceKind is hashed with a trace's key and name.
@@ -38,6 +39,7 @@ const (
 	idTrace
 	// missedIDTrace has no key, and says that some id has no trace.
 	missedIDTrace
+	expiryTrace
 )
 
 // tracesHeader is the traces' share of the header.
@@ -177,10 +179,20 @@ func (d *data) tracedSince() hlc.Timestamp {
 
 // traceValues is for tombstones that are being collected.
 func (d *data) traceValues(deleted cell.Delta, since hlc.Timestamp) {
-	for index := range deleted.Parts {
-		if part := &deleted.Parts[index]; part.Cell.Stamp() > since && d.traces.values < mostTraces {
+	if since == hlc.Never {
+		return
+	}
+	file := func(kind traceKind, name string, stamp hlc.Timestamp) {
+		if stamp > since && d.traces.values < mostTraces {
 			d.traces.values++
-			d.fileTrace(d.tableNumber, valueTrace, deleted.Key, []byte(part.Name), part.Cell.Stamp())
+			d.fileTrace(d.tableNumber, kind, deleted.Key, []byte(name), stamp)
+		}
+	}
+	for index := range deleted.Parts {
+		part := &deleted.Parts[index]
+		file(valueTrace, part.Name, part.Cell.Stamp())
+		if chosen := part.Cell.ExpiredByChoiceAt(); chosen > part.Cell.Stamp() { // or every SET with a TTL would take two
+			file(expiryTrace, part.Name, chosen)
 		}
 	}
 }

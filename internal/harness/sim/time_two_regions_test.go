@@ -68,3 +68,15 @@ func TestOneUptimeOutweighsSlowClocksInTwoRegions(t *testing.T) {
 		})
 	}
 }
+
+// One region has too few clocks for its nodes to become sure.
+func TestOneUptimeHasWritesStampedOnTimeInOneRegion(t *testing.T) {
+	stageWith(t, 1, onLocalDisks, func(s scene) {
+		s.Sleep(15 * time.Second)
+		heal := s.cutOff(ap)
+		s.cutPower(s.in(ap)[:2]...)
+		s.restartAfter(20*time.Second, s.in(ap), -3*time.Second, -3*time.Second)
+		s.Sleep(8 * time.Second)
+		s.laterWritesPrevail(heal)
+	})
+}

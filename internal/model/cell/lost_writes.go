@@ -160,3 +160,18 @@ func (c Cell) LifetimeChosenAt() hlc.Timestamp {
 	latest.AddAll(c)
 	return max(slices.Max(latest[:]), c.removedAt)
 }
+
+// ExpiredByChoiceAt returns when the deadline was chosen that ended a key, given its plain cell once it has been reclaimed.
+// It is zero unless that was the last of the key's leases, since a later one may have covered writes that the deadline did not take.
+func (c Cell) ExpiredByChoiceAt() hlc.Timestamp {
+	if !c.Tombstone() {
+		return 0
+	}
+	l := c.leases.orZero()
+	for origin := range Strong + 1 {
+		if l.latest(origin) > l.ended.stamp {
+			return 0
+		}
+	}
+	return l.ended.stamp
+}

@@ -155,7 +155,8 @@ func (w *World) ForgetCopiesIn(region hlc.Region) {
 // NoteDestruction works out which of a region's writes have no copy left. All of its machines must be off, with
 // the disks that they will start on. Those of the struck machines do not count.
 //
-// The strong logs need no search. They take in a weaker write only once a second region has it.
+// The strong logs are not searched, since they take in a weaker write only once a second region has it.
+// That overlooks a copy if both of those regions are destroyed (journal/bugs/R203-strong-log-keeps-a-destroyed-write.md).
 func (w *World) NoteDestruction(region hlc.Region, struck ...*Machine) {
 	w.copies.destructions = append(w.copies.destructions, w.now)
 	w.ForgetCopiesIn(region)
