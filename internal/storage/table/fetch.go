@@ -329,7 +329,9 @@ func (t *Table) adopt(fetched *Record) (large bool) {
 		record.loadHead(nil, false)
 	}
 	if record.knownFrom > fetched.knownFrom {
-		record.adopt(fetched.elements, fetched.knownFrom)
+		if record.adopt(fetched.elements, fetched.knownFrom); record.tiny() {
+			t.turnover.fetched++
+		}
 	}
 	record.store()
 	return record.memory != 0

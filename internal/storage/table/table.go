@@ -39,6 +39,7 @@ type Table struct {
 	vacancies vacancies
 	count     keyCount
 	loans     loans
+	turnover  turnover
 
 	// Most keys are packed in the cache's arena, and unpacked into working to be used.
 	working *Record
@@ -118,6 +119,7 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	batch.Take(&t.changes)
 	t.begun++
 	t.pinned = 0
+	t.turnover.age()
 	deadlinesSaved := t.deadlines.checkpoint(batch)
 	return func() {
 		deadlinesSaved()
