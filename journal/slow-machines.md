@@ -44,7 +44,7 @@ and when there is nobody left to compare with. They no longer move the leads for
 2. *Followers replace it.* Chosen (`consensus/trailing.go`). They need nothing from the slow link, and Raft's pre-vote already asks whether both agree. It needs no new message.
 
 A thin link can carry a follower's traffic and not a leader's, so nothing but another try shows whether it has been mended. A leader that was replaced under load is therefore **benched**: it is not preferred for a minute,
-then for four, then for sixteen. While one member is benched, the next leader is not challenged. So if every link is too thin, the leads move once.
+then for four, then for sixteen. The next leader is not challenged [until it has carried the load](bugs/A406-second-slow-leader.md). So if every link is too thin, the leads move once.
 
 ## What failed
 

@@ -573,3 +573,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A600: A follower that is slow to apply swamps its neighbours' disks](A600-slow-follower-fed-many-times.md)
 - [A401: A heal by leaps over thin links did not end](A401-leaps-over-thin-links.md)
 - [A402: Regions on links of one megabit do not catch up (open)](A402-links-of-one-megabit.md)
+- [A403: One congested link got strong requests refused in all three regions](A403-one-thin-link.md)
+- [A404: Bulk was slow to follow a link whose rate had changed](A404-link-that-changes.md)
+- [A405: A leader whose disk read slowly kept its leads](A405-leader-with-slow-reads.md)
+- [A406: While one machine was benched, its successor could not be replaced](A406-second-slow-leader.md)

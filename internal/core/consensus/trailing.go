@@ -16,6 +16,7 @@ func (g *Group) tickTrailing() {
 	if g.regional() && g.member.raft != nil {
 		g.benchFormerLeader()
 		g.blameSelf()
+		g.noteLateApply()
 	}
 }
 
@@ -37,11 +38,14 @@ func (g *Group) trails(member topology.NodeID) bool {
 }
 
 // leaderTrails reports whether this member would have the leader replaced. Not if it has taken over from another that
-// trailed: the load is then too much for whoever leads.
+// trailed, and has done no better: the load is then too much for whoever leads.
 func (g *Group) leaderTrails() bool {
 	leader := g.member.leader
-	benched := func(other topology.NodeID) bool { return other != leader && g.Peers.Benched(other) }
-	return g.trails(leader) && !slices.ContainsFunc(g.config.Roster, benched)
+	return g.trails(leader) && !g.excusedByBench(leader)
+}
+
+func (g *Group) excusedByBench(member topology.NodeID) bool {
+	return slices.ContainsFunc(g.config.Roster, func(other topology.NodeID) bool { return other != member && g.Peers.Excuses(other) })
 }
 
 // challengeLeader stands against a leader that trails. A member that is refused loses only a moment's word of its leader.
@@ -89,11 +93,23 @@ func (g *Group) blameSelf() {
 		return
 	}
 	for _, other := range g.config.Roster[:g.config.Seats] {
-		if other != g.self && (!g.Peers.LongClogged(other) || g.Peers.Health(other) == peers.Unwell || g.Peers.Benched(other)) {
+		if other != g.self && (!g.Peers.LongClogged(other) || g.Peers.Health(other) == peers.Unwell || g.Peers.Excuses(other)) {
 			return
 		}
 	}
 	g.Peers.BlameSelf()
+}
+
+// noteLateApply is for a leader that has yet to apply what a follower long has, as when its disk reads slowly. It ships only
+// what it has applied, and so holds back its region.
+func (g *Group) noteLateApply() {
+	if !g.CaughtUp() || g.Current() {
+		return
+	}
+	overtaken := func(follower topology.NodeID) bool {
+		return g.member.leading.applied[follower].index >= g.member.progress.goal
+	}
+	g.Peers.NoteLateApply(slices.ContainsFunc(g.config.Roster, overtaken))
 }
 
 // blameTrailers tells followers that they are slow.

@@ -36,6 +36,7 @@ type congestion struct {
 	rate float64
 	// smoothed is the rate that has lately been received, and proven the most that it has been since the link was last full.
 	smoothed, proven float64
+	whenFull         float64       // smoothed, as the link last was
 	provenBefore     [3]float64    // at the ends of the last periods
 	nextAt           time.Duration // when another fragment may leave
 	ranDry           bool          // nothing was left to send after the last
@@ -49,6 +50,8 @@ type congestion struct {
 
 	period                  int64
 	periodBeganAt, pausedAt time.Duration
+	// A queue that no pause could empty is waited out instead. That is still going on, or began this period.
+	draining, drained bool
 }
 
 // least is the least of some time in this drainPeriod, and in the last that had any.
@@ -110,7 +113,10 @@ func (c *congestion) note(next arrival, now time.Duration) {
 	c.measure = measure{after: next, lastAt: next.at, queue: unmeasured}
 }
 
-func (c *congestion) wasFull(now time.Duration) bool { return now-c.fullAt < fullFor }
+// wasFull is false again once the link has carried far more than it then did.
+func (c *congestion) wasFull(now time.Duration) bool {
+	return now-c.fullAt < fullFor && c.proven < 2*c.whenFull
+}
 
 // adjust ends an interval. Open means that the link may be far from full.
 func (c *congestion) adjust(received float64, open bool, now time.Duration) {
@@ -130,7 +136,7 @@ func (c *congestion) adjust(received float64, open bool, now time.Duration) {
 		c.rate = min(c.rate, max(c.proven, received, leastRate))
 	default:
 		c.rate = max(c.smoothed*gain, leastRate)
-		c.proven, c.fullAt = c.smoothed, now
+		c.proven, c.whenFull, c.fullAt = c.smoothed, c.smoothed, now
 	}
 	if c.measuredAt = now; m.queue <= calmQueue {
 		c.calmAt = now
@@ -140,6 +146,12 @@ func (c *congestion) adjust(received float64, open bool, now time.Duration) {
 // allows reports whether another fragment may leave, when so many bytes are on their way.
 func (c *congestion) allows(flyingBytes int, clock *hlc.Clock) bool {
 	now, period := clock.Elapsed(), int64(clock.Now().Sub(0)/drainPeriod)
+	if c.draining {
+		if c.draining = flyingBytes > 0; c.draining {
+			return false
+		}
+		c.period, c.periodBeganAt, c.pausedAt = period, now, now
+	}
 	// The hybrid clock stands still while it is ahead of real time.
 	if period != c.period || now-c.periodBeganAt > drainPeriod*3/2 {
 		c.period, c.periodBeganAt = period, now
@@ -150,10 +162,14 @@ func (c *congestion) allows(flyingBytes int, clock *hlc.Clock) bool {
 	if c.wasFull(now) {
 		slack -= targetQueue
 	}
-	return now >= c.nextAt && flyingBytes < min(c.bytesIn(c.trip.value()+slack), mostWindowBytes)
+	return !c.draining && now >= c.nextAt && flyingBytes < min(c.bytesIn(c.trip.value()+slack), mostWindowBytes)
 }
 
 func (c *congestion) endPeriod(now time.Duration) {
+	if c.drained = !c.drained && min(c.queue, c.measure.queue) > 4*longestPause; c.drained {
+		c.draining = true
+		return
+	}
 	before := c.delay.value()
 	c.delay.endPeriod()
 	c.trip.endPeriod()

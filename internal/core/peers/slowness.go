@@ -89,6 +89,8 @@ type pace struct {
 	Processors
 	shunned bool // the sender is slow, and clients should use others
 	blames  bool // the receiver trails the sender's other followers
+	// appliesLate means that the sender has fallen behind its own followers in applying a log.
+	appliesLate bool
 }
 
 const paceSize = 3
@@ -101,18 +103,23 @@ func (p pace) encode(w *wire.Writer) {
 	if p.blames {
 		flags |= 2
 	}
+	if p.appliesLate {
+		flags |= 4
+	}
 	w.Bytes = append(w.Bytes, p.Demand, p.Supply, flags)
 }
 
 func decodePace(encoded []byte) pace {
-	return pace{Processors{encoded[0], encoded[1]}, encoded[2]&1 != 0, encoded[2]&2 != 0}
+	return pace{Processors{encoded[0], encoded[1]}, encoded[2]&1 != 0, encoded[2]&2 != 0, encoded[2]&4 != 0}
 }
 
 // slowness is what a node has found of its own speed.
 type slowness struct {
-	judgedAt         time.Duration
-	processors       Processors
-	starved, slowLog verdict
+	judgedAt              time.Duration
+	processors            Processors
+	starved, slowLog      verdict
+	lateApply             verdict
+	behindAt, overtakenAt time.Duration // see NoteLateApply
 	// overloaded means that its lanes are full though it is as quick as its neighbours, who would do no better in its place.
 	overloaded bool
 	complaint  string
@@ -169,11 +176,16 @@ func (p *knowledge) judgeSpeed() (complaint string) {
 	s.overloaded = steady && compared && !short && s.processors.full()
 	s.starved.note(weightIf(short, strong))
 	s.slowLog.note(weightIf(p.writesSlowly(), slight))
+	excused := !s.lateApply.holds && slices.ContainsFunc(p.neighbours, p.Excuses)
+	s.lateApply.note(weightIf(p.lately(s.overtakenAt) && !excused, strong))
+	p.judgeBenches()
 	switch {
 	case s.starved.holds:
 		s.complaint = "it gets far less processor time than its neighbours"
 	case s.slowLog.holds:
 		s.complaint = "its disk is far slower than its neighbours'"
+	case s.lateApply.holds:
+		s.complaint = "it applies its logs far later than its neighbours"
 	case blamed || p.lately(s.blamedAt):
 		s.complaint = "it answers far later than its neighbours"
 	default:
@@ -283,20 +295,26 @@ func (p *Peers) BlameSelf() {
 	p.copyAndUnlock(p.self)
 }
 
+// NoteLateApply is called at each tick for a log that this node is behind in applying. That counts against it if a follower is not.
+func (p *Peers) NoteLateApply(overtaken bool) {
+	s := &p.lock().vitals.slowness
+	if s.behindAt = p.clock.Elapsed(); overtaken {
+		s.overtakenAt = s.behindAt
+	}
+	p.copyAndUnlock(p.self)
+}
+
 // Blame tells a follower that it is slow, for as long as this is called at each beat. It does not if another neighbour
 // comes late too, since it may then be this node's own link that is full.
 func (p *Peers) Blame(id topology.NodeID) {
-	alsoLate := func(other topology.NodeID) bool {
-		return other != id && p.Near(other) && p.Alive(other) && p.all[other].traffic.late.evidence > proof/2
-	}
-	if !slices.ContainsFunc(p.neighbours, alsoLate) {
+	if !p.anotherComesLate(id) {
 		p.lock().all[id].traffic.blamedAt = p.clock.Elapsed()
 		p.copyAndUnlock(id)
 	}
 }
 
 func (p *knowledge) tellPace(to *peer) pace {
-	return pace{p.vitals.slowness.processors, p.vitals.slowness.shunned, p.lately(to.traffic.blamedAt)}
+	return pace{p.vitals.slowness.processors, p.vitals.slowness.shunned, p.lately(to.traffic.blamedAt), p.vitals.slowness.lateApply.holds}
 }
 
 func (p *knowledge) lately(at time.Duration) bool { return at != 0 && p.clock.Since(at) < 2*judgeEvery }
@@ -316,29 +334,4 @@ func (p *knowledge) Shunned(id topology.NodeID) bool {
 		return p.vitals.slowness.shunned
 	}
 	return p.all[id].pace.shunned
-}
-
-// A link may carry a follower's traffic and not a leader's, and only another try at leading can show whether it still
-// does. Each try that fails costs the region a hiccup, so they grow rarer.
-const shortestBench, longestBench = time.Minute, 16 * time.Minute
-
-// bench is a spell for which a node is not preferred as a leader.
-type bench struct{ until, length time.Duration }
-
-// Bench takes word that a node has lost a lead for trailing. If it had little to carry, its pings will show when it has recovered.
-func (p *Peers) Bench(id topology.NodeID) {
-	other, now := &p.lock().all[id], p.clock.Elapsed()
-	if b := &other.bench; other.traffic.heavy && now >= b.until {
-		if now-b.until > longestBench {
-			b.length = 0
-		}
-		b.length = min(max(4*b.length, shortestBench), longestBench)
-		b.until = now + b.length
-	}
-	p.copyAndUnlock(id)
-}
-
-// Benched reports whether a node has lately lost a lead because it could not carry the load.
-func (p *knowledge) Benched(id topology.NodeID) bool {
-	return p.clock.Elapsed() < p.all[id].bench.until
 }

@@ -92,6 +92,7 @@ type tenure struct {
 	intakes     [hlc.Regions]intake
 	trims       [hlc.Regions]trim
 	relays      [hlc.Regions]relay
+	detours     [hlc.Regions]detour
 	merging     merging
 	cursor      cursor
 	leap        leap
@@ -271,6 +272,7 @@ func (e *Exchange) tickSpans() {
 	e.aimPastCopies()
 	e.tickMerge()
 	for _, origin := range e.region.Others() {
+		e.tickDetour(origin)
 		e.tickRelay(origin)
 	}
 	e.tickFold()

@@ -134,7 +134,7 @@ func (e *Exchange) ownReport() report {
 func (e *Exchange) wantsRelay(origin hlc.Region) bool {
 	source := &e.remotes[origin]
 	supplies := source.term != 0 && source.suppliedAt > 0 && e.Clock.Since(source.suppliedAt) < silentAfter
-	return !e.heard(origin) && !supplies || source.reconciling() ||
+	return !e.heard(origin) && !supplies || source.reconciling() || e.takesDetour(origin) ||
 		source.streams[origin].retainedAfter > e.Machine.Position(origin).Closed
 }
 

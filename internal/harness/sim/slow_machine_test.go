@@ -18,6 +18,7 @@ import (
 type shop struct {
 	scene
 	clients  []*world.Machine
+	keys     int
 	closed   bool
 	failedAt time.Duration // when the latest write that failed was sent
 	slowest  time.Duration
@@ -37,7 +38,7 @@ func stageShopWith(t *testing.T, nodes int, tune func(*node.Limits), script func
 		tune(&shape.Limits)
 	}, func(s scene) {
 		s.Sleep(4 * time.Second)
-		open := &shop{scene: s}
+		open := &shop{scene: s, keys: 200}
 		script(open)
 		open.closed = true
 		s.Network.Drops, s.Network.LinkLag = nil, nil
@@ -53,7 +54,7 @@ func (s *shop) open(load shopLoad, avoided *world.Machine) {
 		for count := 0; !s.closed; count++ {
 			s.Go(func() {
 				sentAt, client := s.Now(), s.visitAt(s.clients[count%len(s.clients)])
-				answer := client.ask(causal, fmt.Sprint("SET k", count%200, " ", value))
+				answer := client.ask(causal, fmt.Sprint("SET k", count%s.keys, " ", value))
 				s.slowest = max(s.slowest, s.Now()-sentAt)
 				if answer == "OK" && count%11 == 0 {
 					answer = client.ask(strong, fmt.Sprint("SET stock", count%200, " 1"))

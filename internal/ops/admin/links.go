@@ -91,7 +91,7 @@ func benchWarnings(answers []Answer) (warnings []Problem) {
 		if slices.ContainsFunc(answers, benches) {
 			warnings = append(warnings, Problem{
 				answer.Name + " lost its leads because it answered late under load.",
-				"Check the speed of its network link. It is given another try within sixteen minutes.",
+				"Check the speed of its network link and its disk. It is given another try within sixteen minutes.",
 			})
 		}
 	}
