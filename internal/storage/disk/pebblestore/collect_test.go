@@ -31,13 +31,16 @@ func (f fixture) fill(t *testing.T, rows int) {
 // awaitShrinking lets the store survey without its usual rest, until its tables take no more than some bytes.
 func (f fixture) awaitShrinking(t *testing.T, collect func(), most int64) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); f.tableBytes() > most; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	// It counts surveys and not seconds, since one can take any time on a crowded machine.
+	const mostSurveys = 1000
+	for surveys := 0; f.tableBytes() > most; time.Sleep(10 * time.Millisecond) {
+		if surveys > mostSurveys {
 			t.Fatalf("%d bytes are still taken", f.tableBytes())
 		}
 		f.mutex.Lock()
 		if !f.reclaiming {
 			f.collector.nextSurveyAt, f.reclaimedAt = time.Time{}, time.Time{}
+			surveys++
 		}
 		f.mutex.Unlock()
 		f.pace.compaction.Store(0)
