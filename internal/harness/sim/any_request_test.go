@@ -98,6 +98,7 @@ func (p *speller) spell(syntax command.Syntax) (words [][]byte) {
 // spellTransaction gives its steps keys of one slot, since no others would reach the core.
 func (p *speller) spellTransaction() [][]byte {
 	words, key := [][]byte{[]byte("ATOMIC")}, []byte(p.word("key"))
+	key = key[:min(len(key), command.MaxKeyBytes)] // or no step would ever be valid
 	for steps := 1 + p.Random.IntN(8); steps > 0; {
 		syntax := pick(p.Random, command.Syntaxes...)
 		if syntax.Operation.IsTransaction() { // it would be spelt as ATOMIC, which is no step, and that recursion need never end
