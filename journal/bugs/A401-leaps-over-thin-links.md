@@ -7,7 +7,7 @@
 **Cause.** Batches rest while a span is merged, and for a while after it has arrived. The link is idle then, and what is written meanwhile is enough for another leap.
 A rule against leaps that gain little held only for cold keys, and only during a fold.
 
-**Fix.** That rule now holds for every leap. If one leaves a region over half as far behind as it was, batches take over until the region has caught up or is twice as far behind. The scene now ends in 20 s.
+**Fix.** That rule now holds for every leap. If one leaves a region over half as far behind as it was, batches take over until the region has caught up or is twice as far behind. The scene now ends in 22 s.
 
 **Not chosen.** A sender could forgo a span that is not much smaller than its batches, if its link is full. But such a span still saves the receiver most of its reads of the disk, and a busy machine can look like a full link.
 

@@ -26,6 +26,9 @@ const (
 	// drainPeriod of the hybrid clock, for long enough to empty it.
 	drainPeriod, longestPause = 2 * time.Second, 250 * time.Millisecond
 
+	// longQueue is more than senders that start together make, and more than any way grows by.
+	longQueue = 2 * time.Second
+
 	unmeasured = time.Duration(math.MaxInt64)
 )
 
@@ -50,8 +53,6 @@ type congestion struct {
 
 	period                  int64
 	periodBeganAt, pausedAt time.Duration
-	// A queue that no pause could empty is waited out instead. That is still going on, or began this period.
-	draining, drained bool
 }
 
 // least is the least of some time in this drainPeriod, and in the last that had any.
@@ -146,12 +147,6 @@ func (c *congestion) adjust(received float64, open bool, now time.Duration) {
 // allows reports whether another fragment may leave, when so many bytes are on their way.
 func (c *congestion) allows(flyingBytes int, clock *hlc.Clock) bool {
 	now, period := clock.Elapsed(), int64(clock.Now().Sub(0)/drainPeriod)
-	if c.draining {
-		if c.draining = flyingBytes > 0; c.draining {
-			return false
-		}
-		c.period, c.periodBeganAt, c.pausedAt = period, now, now
-	}
 	// The hybrid clock stands still while it is ahead of real time.
 	if period != c.period || now-c.periodBeganAt > drainPeriod*3/2 {
 		c.period, c.periodBeganAt = period, now
@@ -162,17 +157,16 @@ func (c *congestion) allows(flyingBytes int, clock *hlc.Clock) bool {
 	if c.wasFull(now) {
 		slack -= targetQueue
 	}
-	return !c.draining && now >= c.nextAt && flyingBytes < min(c.bytesIn(c.trip.value()+slack), mostWindowBytes)
+	return now >= c.nextAt && flyingBytes < min(c.bytesIn(c.trip.value()+slack), mostWindowBytes)
 }
 
 func (c *congestion) endPeriod(now time.Duration) {
-	if c.drained = !c.drained && min(c.queue, c.measure.queue) > 4*longestPause; c.drained {
-		c.draining = true
-		return
-	}
 	before := c.delay.value()
-	c.delay.endPeriod()
-	c.trip.endPeriod()
+	// No pause can empty a long queue. So it passes for the way's length only once this sender can no longer be its cause.
+	if min(c.queue, c.measure.queue) <= longQueue || c.rate <= leastRate {
+		c.delay.endPeriod()
+		c.trip.endPeriod()
+	}
 	if c.delay.value()-before > targetQueue { // what seemed a queue has outlasted a pause, and so was a longer way
 		c.rate = max(c.rate, slices.Max(c.provenBefore[:]))
 	} else if lately := now - drainPeriod/2; c.calmAt < lately && c.measuredAt > lately {
