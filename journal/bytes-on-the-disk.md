@@ -101,3 +101,18 @@ These are single runs at 400,000 a second. The last two were made in one sitting
 | 36e9715b, with 2.5 to 5 cores of steal in its first 100 s | 22.4, 14.4, 10.4, 10.7, 10.4, 10.5, 12.6, 8.9 | 147 to 275 | none |
 
 A change to when background work is done must be timed for longer than its longest wait, which here was five minutes.
+
+## The last three minutes
+
+Eight minutes were too few as well. With no merges put off, the same rise came after ten. These are single runs of 13 minutes at 400,000 a second, and no request failed in any.
+
+| build | windows that held, of 78 | write p99 of the last three minutes, ms | MiB written a second, before and then |
+| --- | ---: | --- | --- |
+| 36e9715b | 55 | 8.9, 8.4, 11.5 | 160 to 280, and 180 to 290, rising at the end |
+| no merges put off | 51 | 34.8, 32.4, 65.5 | 140 to 220, and 260 to 555 |
+| and tiny collections saved whole only where they are often fetched | 45 | 17.4, 59.6, 79.4 | 120 to 210, and 200 to 552 |
+| and all pacing as in 36e9715b | 21 | 26.8, 56.1, 71.7 | 120 to 270, and 250 to 530 |
+
+The disk's reads rose as much as its writes. In the last run, a node's sorted runs grew by 40 MiB a second, against 7 before, and Pebble's tables by 5 to 8, against 1 or 2.
+
+**Two wrong guesses.** We took the cause to be caches that had just filled, so that tiny collections were saved whole. The rule that limits that (`table/together.go`) changed nothing here, though its commit says otherwise. Nor was it the pacing.

@@ -134,4 +134,4 @@ The writes were not counted by cause, so the merges are only a suspect. Another 
 
 Version 5 did not run for 13 minutes here, so **this may be a regression**. Its run of 13 minutes at 300,000, when it was released, failed no request and wrote 140 to 260 MiB a second.
 It held 39 of 78 windows. A minute's write p99 was 17 to 28 while the host took 1.2 to 3.1 cores, and 6.7 to 9.2 in the last six minutes, which were quiet.
-The next step is to run both for 13 minutes, with the counters of [the patch](bytes-on-the-disk.patch).
+[Later runs](bytes-on-the-disk.md#putting-merges-off-lost) confirmed it.
