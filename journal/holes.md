@@ -47,7 +47,7 @@ To replay the stream record by record was weighed again. It needs a second copy 
 - **A token from clocks that were fast** by more than the outage lies beyond the hole. The cluster's time follows no wall clock, so that takes an earlier outage in which [all the clocks in reach were wrong](bugs/F4r-restart-on-fast-clocks.md).
   `TestATokenFromFastClocksIsRefusedIfSnapshotsLackItsWrite` shows it. Once the region's time has passed the token's, nothing tells it from a later write's.
 - **While another shard has stopped,** the token is served after half a second. That shard may have its write.
-- **Disks that return beside one from the later history** [stay out](bugs/R20-writes-that-stay-out.md) until that has gone. If an operator strikes while only one is back, that joins it, and is only set aside.
+- **Disks that return beside one from the later history** [stay out](bugs/R20-writes-that-stay-out.md) until that has gone. If an operator strikes before then, they join it, and are only set aside.
 - **An increment with an id stays out** if the disks return once its [trace](traces.md) may have gone, and the region has added to that cell since. Nothing can then show that it was not repeated.
 - **A lost extension of a TTL** does not bring back a key that has expired meanwhile. Its tombstones are gone, so that looks like a `DEL`.
 - **A lost `SET` returns** if a later `SET` and `DEL` of that key have been collected, and have no trace either.

@@ -22,20 +22,17 @@ On real processes all 24 writes came back, with each machine off for a moment, a
 
 **Cost.** While one such disk stays out, the region's logs have two members, so a further fault stops them until an operator acts. An answer has up to two more bytes.
 
-**A second fix, of the first.** A strike names the *earlier* disks of some machines. But beside one disk of the later history, it gave up the *present* disks of the other two, though `status` had offered it.
-A strike now lets such a disk join only if fewer than half of the log's disks stay out with it. Otherwise the log goes on waiting, and `status` names the later disk and asks for that to be changed or emptied.
-That is safe, since it only prolongs a wait, and each way out is a step in which the operator takes away the very disk that is given up.
-To have the later disk set itself aside was weighed. It may have unsent writes of its own, which nobody has given up.
-
 **Fix, of the second.** Each region keeps a [trace](../traces.md) of the ids that were used within a window of the hole. So for a week a redo can tell whether an increment was repeated.
 
 **What stays.**
 
-- A strike while only one such disk is back gives the writes up, as `status` then says.
+- A strike beside a later disk gives the writes up. To bring them back there, the returning member would have to send its stream and keys into the later log, and every shard would have to begin its redo together. That was not built.
 - A member with no leader knows of the hole only from its checkpoint. So a disk that returns in a power cut, within about 10 s of the first recovery, can still be taken in.
-  [A checkpoint as the hole opens](../checkpoint-at-a-hole.patch) mends that. But `TestAMapThatTwoDisksBringBackLosesNothing` then took another course, with right answers but not the wait that it demands. That was not explained, so the change was left out.
 - The second kind stays out after a week, or if the shard had no room for the traces.
 - The third could be traced too. But a `DEL` of a key that has already gone writes nothing, so a session that was revoked after it had expired would come back. That is the worse error, so it was not built.
 
 **Tests.** `sim/redo_one_by_one_test.go` and `sim/redo_traces_test.go`, and the mutants that start with `owed-` and `trace-`.
 `TestWritesComeBackWithDisksThatReturnBesideALaterOne`, `TestAnIncrementWithAnIDComesBackAfterWeeks` and `TestAnExtensionThatComesBackRevivesItsKey` are expected to fail.
+
+**A fix of the strike that was undone.** [It](R20-strike-waits.patch) let no strike give up a log's returned disks once they were most of them. `status` then asked for the remaining disk to be changed or emptied.
+But two old snapshots beside one current disk can look the same. The strike then did nothing, against P38, and the advice was to empty the only current disk. `TestFaultsDuringARest` showed that with its fault `old-snapshot`.

@@ -19,7 +19,6 @@ var holeMutants = []mutant{
 	{"redo-repeated", "TestALostWriteThatWasRepeatedCountsOnce", "", "core/regional/redo.go", "Repeated: repeated,", "Repeated: repeated && false,"},
 	{"redo-forgotten", "TestALostWriteThatWasRepeatedCountsOnce", "", "core/regional/redo.go", "len(write.receipt.id) > 0 &&", "false &&"},
 	{"reserve-doubt-remade", "TestALostEndIsFoundThoughItsKeyHadBeenDeletedAndMadeAgain", "", "core/agreed/reservations.go", " && !offered.Live()", ""},
-	{"owed-despite-strike", "TestAStrikeGivesUpNoDisksThatReturnBesideALaterOne", "", "core/consensus/aside.go", " && 1+len(g.othersThatStayOut()) <= g.config.Seats/2", ""},
 	{"trace-value", "TestASetThatComesBackYieldsToALaterOneThatWasDeleted", "", "core/regional/data_deletions.go", "d.tracedSince()", "hlc.Never"},
 	{"trace-expiry", "TestWritesThatComeBackYieldToALaterDeadlineThatHasPassed", "", "core/regional/redo.go", "chosen > old.Vector()[m.region]", "chosen == hlc.Never"},
 	{"trace-expiry-tombstone", "TestWritesThatComeBackYieldToALaterDeadlineThatHasPassed", "", "core/regional/redo.go", `, record.Cell("").ExpiredByChoiceAt()`, ""},

@@ -54,11 +54,7 @@ func (g *Group) mayHaveBeenHeard(theirs recovery.History) bool {
 // entries though nobody had given those up. They come back only if the log recovers on such disks (regional/redo.go).
 // Were it to join, an operator who puts a region's disks back one at a time would overwrite each in turn.
 func (g *Group) keepsOwedWrites(a recovery.Answer) bool {
-	if !a.Owes || a.Running.Lists(g.member.id) || g.damaged() {
-		return false
-	}
-	// Once most disks are back, an order that names their earlier ones must not give up these in favour of the last of those.
-	if g.diskGivenUp(g.self) && 1+len(g.othersThatStayOut()) <= g.config.Seats/2 {
+	if !a.Owes || a.Running.Lists(g.member.id) || g.damaged() || g.diskGivenUp(g.self) {
 		return false
 	}
 	own := g.loggedHistory()
@@ -67,13 +63,6 @@ func (g *Group) keepsOwedWrites(a recovery.Answer) bool {
 	life := recovery.VoterOn(a.History.Lives, g.self)
 	swapped := life != 0 && life != recovery.VoterOn(own.Lives, g.self) && g.log.Promised() < a.History.UncleanTerm()
 	return dropped && swapped && !slices.Contains(a.History.Struck, g.self)
-}
-
-// othersThatStayOut returns the members that are alive, and have said so.
-func (g *Group) othersThatStayOut() []topology.NodeID {
-	return slices.DeleteFunc(slices.Clone(g.config.Roster), func(machine topology.NodeID) bool {
-		return machine == g.self || !g.Peers.Alive(machine) || !g.member.rejoin.answers[machine].StaysOut
-	})
 }
 
 // StaysOut reports whether keepsOwedWrites holds for any member that is alive.

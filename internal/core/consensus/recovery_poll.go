@@ -82,11 +82,6 @@ func (r *recoverer) describeWait(report *status.Group, decision recovery.Decisio
 	if decision.Action == recovery.AwaitMachines && slices.ContainsFunc(decision.Absent, r.staysOut) {
 		// It is running, and waits for the disks that the others had beside it.
 		decision = recovery.Decision{Action: recovery.AwaitMachines, Absent: r.config.Roster, LostDisks: true}
-		if later := slices.DeleteFunc(slices.Clone(r.config.Roster), r.staysOut); len(r.config.Roster)-len(later) > r.config.Seats/2 {
-			for _, machine := range later {
-				report.LaterDisks = append(report.LaterDisks, cluster.Name(machine))
-			}
-		}
 	}
 	if decision.MayLose() && r.census.complete() {
 		decision = r.census.among(decision)

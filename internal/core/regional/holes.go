@@ -159,8 +159,9 @@ func (r *repair) Holes() *Holes { return r.indexOfHoles().holes }
 
 // Owes reports whether the region's stream has a hole whose writes would be redone, if their disks returned.
 func (r *repair) Owes() bool {
-	index := r.indexOfHoles()
-	return len(index.owed[r.region]) > 0 && index.redos[r.region].Until != hlc.Max
+	lineage := r.streams.lineages[r.region]
+	_, holes := lineage.silences(r.streams.positions[r.region].Epoch)
+	return len(holes) > 0 && !lineage.Redoing()
 }
 
 // Era returns the latest that this copy has been in, or is known to have outlasted.

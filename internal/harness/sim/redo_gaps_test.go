@@ -10,7 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
-// The third machine has no checkpoint that tells of the hole, and the operator strikes without first emptying it.
+// Status asks for the earlier disks, and the operator strikes those without first emptying the third machine.
 func TestWritesComeBackWithDisksThatReturnBesideALaterOne(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "R20", `GET cart still gives "old"`)

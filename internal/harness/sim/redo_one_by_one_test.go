@@ -60,37 +60,6 @@ func TestWritesComeBackWithTwoDisksBesideAnEmptyOne(t *testing.T) {
 	})
 }
 
-// The operator strikes the earlier disks without first emptying the third machine, and must then choose which side to empty.
-func TestAStrikeGivesUpNoDisksThatReturnBesideALaterOne(t *testing.T) {
-	t.Parallel()
-	for cart, emptied := range map[string][2]int{"new": {0, 1}, "old": {1, 3}} {
-		t.Run(cart, func(t *testing.T) {
-			stageWith(t, 2, fullSize, func(s scene) {
-				own, later := s.loseACart(), s.in(us)[0]
-				s.Sleep(15 * time.Second) // for a checkpoint, from which a member that has no leader knows of the hole
-				s.restartOn(us, func(machine *world.Machine) world.Image {
-					if machine == later {
-						return machine.Backup()
-					}
-					return own(machine)
-				})
-				s.Sleep(10 * time.Second)
-				s.strikeEarlierDisks(s.in(us)...)
-				s.Sleep(20 * time.Second)
-				for _, machine := range s.in(us) {
-					named := machine.Status().Replicas[0].Regional.LaterDisks
-					s.expect(slices.Equal(named, []string{later.Name}), "%v names the disks of %v as the later ones", machine, named)
-				}
-				s.swapDisks(s.in(us)[emptied[0]:emptied[1]], emptyDisks)
-				s.Sleep(10 * time.Second)
-				s.strikeEarlierDisks(s.in(us)...)
-				s.awaitRedo()
-				s.readsEverywhere([2]string{"GET cart", cart}, [2]string{"GET since", "v"})
-			})
-		})
-	}
-}
-
 func TestADiskWithLostWritesStaysOutUntilThoseAreGivenUp(t *testing.T) {
 	t.Parallel()
 	stageWith(t, 2, fullSize, func(s scene) {

@@ -163,8 +163,6 @@ type Group struct {
 	// LostDisks means that those in WaitingFor are running, on disks that are empty or known to have gone back. The group waits for
 	// their earlier disks, or for a strike of each. A regional log may find this out after it has a leader, which then reports it.
 	LostDisks bool `json:"lost_disks,omitempty"`
-	// LaterDisks names those of them whose disks went on without writes that most of the others' have. No strike ends that wait.
-	LaterDisks []string `json:"later_disks,omitempty"`
 	// CheckingDisk means that the member may yet note on its disk that the group waits for an earlier one. No disk should be changed meanwhile.
 	CheckingDisk bool `json:"checking_disk,omitempty"`
 	// Alone means that the member leads as the only voter, so that causal and eventual writes are refused until one of WaitingFor joins it.

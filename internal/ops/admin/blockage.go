@@ -29,15 +29,13 @@ type Blockage struct {
 	// OnlyTokens means that the groups serve, and refuse only the tokens that name what the lost disks held.
 	OnlyTokens bool `json:"only_tokens,omitempty"`
 	// These are as in status.Group.
-	TooFew    bool `json:"too_few,omitempty"`
-	AllStruck bool `json:"all_struck,omitempty"`
-	LostDisks bool `json:"lost_disks,omitempty"`
-	// LaterDisks is as in status.Group.
-	LaterDisks []string `json:"later_disks,omitempty"`
-	Unrelated  []string `json:"unrelated,omitempty"`
-	Replaced   []string `json:"replaced,omitempty"`
-	Outsiders  []string `json:"outsiders,omitempty"`
-	Removed    []string `json:"removed,omitempty"`
+	TooFew    bool     `json:"too_few,omitempty"`
+	AllStruck bool     `json:"all_struck,omitempty"`
+	LostDisks bool     `json:"lost_disks,omitempty"`
+	Unrelated []string `json:"unrelated,omitempty"`
+	Replaced  []string `json:"replaced,omitempty"`
+	Outsiders []string `json:"outsiders,omitempty"`
+	Removed   []string `json:"removed,omitempty"`
 }
 
 // noStrikeAnswers ends the remedy for a region that waits for the others to say what they hold.
@@ -189,11 +187,6 @@ func (b Blockage) lostDisksProblem() Problem {
 	if len(b.Checking) > 0 {
 		return Problem{what, fmt.Sprintf("Change no disk yet: not every log on %s has finished checking its own. That takes a moment, "+
 			"so run this again. If it lasts, first mend any cut or hung disk.", strings.Join(b.Checking, ", "))}
-	}
-	if len(b.LaterDisks) > 0 {
-		return Problem{what, fmt.Sprintf("Most of these machines are back on disks with writes that the disk of %s went on without. No strike ends this wait. "+
-			"To bring those writes back, stop %[1]s, put its own disk back or move its data folder aside, start it, and run this again.\n"+
-			"To give them up instead, move the other machines' data folders aside.%s", strings.Join(b.LaterDisks, ", "), keepMovedFolders)}
 	}
 	remedies := []string{"If those disks still exist, stop these nodes, put the disks back, and start the nodes."}
 	if len(b.Trustable) > 0 {

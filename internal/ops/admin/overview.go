@@ -66,7 +66,6 @@ type groupState struct {
 	awaitsRegions bool
 	mayBeRunning  bool
 	lostDisks     bool
-	laterDisks    []string
 	tooFew        bool
 	allStruck     bool
 	unrelated     []string
@@ -144,9 +143,6 @@ func (g groupState) with(node Member, member status.Group) groupState {
 	if member.Role == "leader" && member.Applied >= g.leaderApplied {
 		g.leader, g.leaderApplied = node.Name, member.Applied
 	}
-	if len(member.LaterDisks) > 0 {
-		g.laterDisks = member.LaterDisks
-	}
 	// Across a cut each side waits for the other. The larger side's word is the one to act on.
 	if count := len(member.WaitingFor); count > 0 && (len(g.waitingFor) == 0 || count < len(g.waitingFor)) {
 		g.lostDisks = member.LostDisks
@@ -211,7 +207,6 @@ func (o *Overview) addBlocked(region string, shard int, group groupState) {
 		sameWait = sameWait && known.MayBeRunning == group.mayBeRunning && slices.Equal(known.Unrelated, group.unrelated)
 		sameWait = sameWait && slices.Equal(known.Replaced, group.replaced) && slices.Equal(known.Outsiders, group.outsiders)
 		sameWait = sameWait && known.TooFew == group.tooFew && known.AllStruck == group.allStruck && known.LostDisks == group.lostDisks
-		sameWait = sameWait && slices.Equal(known.LaterDisks, group.laterDisks)
 		if known.Region == region && sameWait && slices.Equal(known.Trustable, group.trustable) {
 			o.Blocked[index].Shards = append(known.Shards, shard)
 			return
@@ -221,7 +216,6 @@ func (o *Overview) addBlocked(region string, shard int, group groupState) {
 		Region: region, Shards: []int{shard}, WaitingFor: group.waitingFor, Damaged: damaged, AwaitsRegions: group.awaitsRegions,
 		Trustable: group.trustable, MayBeRunning: group.mayBeRunning, TooFew: group.tooFew, AllStruck: group.allStruck,
 		Unrelated: group.unrelated, Replaced: group.replaced, Outsiders: group.outsiders, Removed: group.removed, LostDisks: group.lostDisks,
-		LaterDisks: group.laterDisks,
 	})
 }
 
