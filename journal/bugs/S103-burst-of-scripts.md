@@ -29,3 +29,5 @@ The tester's case ran on nine nodes that shared three cores. Each row is one run
 **Tests.** `TestOnlyAScriptThatWritesMuchLeavesADebt` and `TestABurstOfScriptsThatWriteMuchDoesNotAllRunAtOnce`. All 40 of the second one's scripts ran at once without the fix.
 
 **Cost.** After a script that writes thousands of elements, the shard's other writing scripts wait for up to 0.4 s and a round trip. Scripts that write under 8 KiB cause no wait.
+
+**What the fix broke.** A script that was put off paid its price again, so one large script behind another could be refused with nobody else about. It now gets back what it paid (`TestLuaStopsAtItsLimitsAndKeepsItsWrites`).

@@ -68,3 +68,10 @@ func (r *Replica) chargeScripts(c *Call, cost time.Duration) {
 		share.refund(excess)
 	}
 }
+
+// refundScripts is for a call that the log has put off. None of its scripts has run, and it pays again when it is sent again.
+func (r *Replica) refundScripts(c *Call) {
+	if c.paid > 0 && c.HasScript() {
+		r.Rations.of(c.Request, c.price).refund(c.paid)
+	}
+}
