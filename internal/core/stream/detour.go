@@ -13,25 +13,30 @@ const (
 	inStepWithin, lateAfter = 400 * time.Millisecond, 800 * time.Millisecond
 	// detourLasts is how long it is until the direct link is tried alone again. Only that can show whether it has room.
 	detourLasts = time.Minute
+	clearFor    = 3 * time.Second
 )
 
 // detour is a receiver's view of the way that one stream takes.
 type detour struct {
-	// inStepAt is zero after this region or the origin has been away, and after a leap. A stream is then late on a sound link too, and a relay would only fill another.
-	inStepAt, until time.Duration
+	// troubledAt is when the way by the third region was last behind too. In a heal a stream is late on a sound link, and a
+	// relay would only fill another. So inStepAt is zero until that way has been clear for a while.
+	clearAt, troubledAt, inStepAt, until time.Duration
 }
 
 func (e *Exchange) tickDetour(origin hlc.Region) {
 	d, third := &e.detours[origin], e.region.Third(origin)
-	thirdLacks := e.remotes[origin].streams[origin].last.Sub(e.remotes[third].streams[origin].last)
-	switch now := e.Clock.Elapsed(); {
-	case !e.heard(third) || e.Frontier.Aiming():
-		*d = detour{}
-	case thirdLacks > 2*lateAfter:
-		d.inStepAt = 0
+	toThird := e.remotes[origin].streams[origin].last.Sub(e.remotes[third].streams[origin].last)
+	now, wayIsClear := e.Clock.Elapsed(), max(toThird, e.lagBehind(third, third)) <= inStepWithin
+	if wayIsClear { // one look says little, since a stream's first write after a lull is far ahead of its last
+		d.clearAt = now
+	}
+	switch {
+	case !e.heard(third) || e.Frontier.Aiming() || now-d.clearAt > 2*lateAfter:
+		*d = detour{troubledAt: now, clearAt: d.clearAt}
+	case now-d.troubledAt < clearFor:
 	case e.lagBehind(third, origin) <= inStepWithin:
 		d.inStepAt = now
-	case d.inStepAt != 0 && now-d.inStepAt > lateAfter && !e.takesDetour(origin) && e.lagBehind(third, third) <= inStepWithin:
+	case d.inStepAt != 0 && now-d.inStepAt > lateAfter && !e.takesDetour(origin) && wayIsClear:
 		e.Counters["detours"]++
 		d.until = now + detourLasts
 	}
