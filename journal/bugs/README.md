@@ -577,3 +577,4 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A404: Bulk was slow to follow a link whose rate had changed](A404-link-that-changes.md)
 - [A405: A leader whose disk read slowly kept its leads](A405-leader-with-slow-reads.md)
 - [A406: While one machine was benched, its successor could not be replaced](A406-second-slow-leader.md)
+- [T14: Eight mutants are no longer caught (open)](T14-mutants-that-survive.md)
