@@ -40,6 +40,9 @@ func (u diskUsage) mostLogBytes(shards int64) int64 {
 	return u.totalBytes / logShare / shards / logsPerShard
 }
 
+// worthShedding is false if the backlogs and their garbage are certainly far below their share. They lie outside the runs.
+func (u diskUsage) worthShedding() bool { return u.stateBytes-u.runBytes > u.totalBytes/backlogShare/4 }
+
 // squeeze says when backlogs are held to their share. To shed them makes the disk roomy again, but the region that is
 // away must by then copy the shards anyway. So they stay bounded for some time, and do not fill the disk over and over.
 type squeeze struct {
@@ -49,13 +52,14 @@ type squeeze struct {
 
 // tick is called at each watchInterval. Sheds means that room has just run short, so that garbage should be freed at
 // full speed. A disk that stays short of room is left to the usual pace, which spares its clients.
-func (s *squeeze) tick(roomy bool) (squeezed, sheds bool) {
+// So is one with no backlog to shed: each haste would make it roomy for a moment, and so bring about the next.
+func (s *squeeze) tick(roomy, worthShedding bool) (squeezed, sheds bool) {
 	const lingers, shedding = 10 * time.Minute, time.Minute
 	s.boundFor, s.shedFor = max(0, s.boundFor-watchInterval), max(0, s.shedFor-watchInterval)
 	if !roomy {
 		s.boundFor = lingers
 	}
-	if !roomy && s.wasRoomy {
+	if !roomy && s.wasRoomy && worthShedding {
 		s.shedFor = shedding
 	}
 	s.wasRoomy = roomy

@@ -53,10 +53,33 @@ func TestBacklogsStayBoundedAfterSheddingHasMadeRoom(t *testing.T) {
 	} {
 		var squeezed, sheds bool
 		for range step.lasts / watchInterval {
-			squeezed, sheds = s.tick(step.roomy)
+			squeezed, sheds = s.tick(step.roomy, true)
 		}
 		if squeezed != step.squeezed || sheds != step.sheds {
 			t.Errorf("after %+v, squeezed is %v and sheds is %v", step, squeezed, sheds)
+		}
+	}
+}
+
+// A disk that fills slowly runs short of room over and over, since each merge gives some back.
+func TestOnlyABacklogHasGarbageFreedInHasteWhenRoomRunsShort(t *testing.T) {
+	const mib = 1 << 20
+	for _, each := range []struct {
+		name  string
+		usage diskUsage
+		sheds bool
+	}{
+		{"a large disk with no backlog", diskUsage{totalBytes: 250_000 * mib, stateBytes: 1600 * mib, runBytes: 1400 * mib}, false},
+		{"a large disk that is full of runs", diskUsage{totalBytes: 250_000 * mib, stateBytes: 180_000 * mib, runBytes: 179_000 * mib}, false},
+		{"a large disk with a backlog", diskUsage{totalBytes: 250_000 * mib, stateBytes: 20_000 * mib, runBytes: 1400 * mib}, true},
+		{"a small disk with a backlog", diskUsage{totalBytes: 2000 * mib, stateBytes: 400 * mib, runBytes: 300 * mib}, true},
+	} {
+		var s squeeze
+		for range 3 {
+			s.tick(true, each.usage.worthShedding())
+			if squeezed, sheds := s.tick(false, each.usage.worthShedding()); !squeezed || sheds != each.sheds {
+				t.Errorf("on %s, squeezed is %v and sheds is %v", each.name, squeezed, sheds)
+			}
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (h *host) watchDisk(ctx context.Context) {
 		h.compressWhenAllowed()
 		usage := h.measureDisk()
 		full := usage.full(h.diskFull.Load())
-		squeezed, sheds := squeeze.tick(usage.roomy())
+		squeezed, sheds := squeeze.tick(usage.roomy(), usage.worthShedding())
 		if full || sheds {
 			h.log.Reclaim()
 			h.state.Reclaim()
