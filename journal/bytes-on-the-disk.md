@@ -116,3 +116,61 @@ Eight minutes were too few as well. With no merges put off, the same rise came a
 The disk's reads rose as much as its writes. In the last run, a node's sorted runs grew by 40 MiB a second, against 7 before, and Pebble's tables by 5 to 8, against 1 or 2.
 
 **Two wrong guesses.** We took the cause to be caches that had just filled, so that tiny collections were saved whole. The rule that limits that (`table/together.go`) changed nothing here, though its commit says otherwise. Nor was it the pacing.
+
+## A disk at a quarter free
+
+**Problem.** In `scripts/benchmarks --peak 400000 --minutes 13 long`, from about second 620, the disk's writes and its reads each rose from 170 to between 350 and 550 MiB a second, and the write p99 from 10 to between 35 and 80 ms.
+That was in three runs of three. 36e9715b stayed at 180 to 290 MiB a second and 8 to 12 ms, in one run.
+
+**Cause.** The machine's disk has 252 GiB, of which 78 were free, so the run takes it under a quarter free. Since [D5](bugs/D5-backlogs-filled-small-disks.md), each such crossing had the stores act for a minute as on a full disk:
+merges had no pace, and took any table with a sixteenth of garbage. That freed just enough to make the disk roomy, so it crossed again, and the minute never ended. Any disk that fills slowly would do the same at that mark.
+
+**Fix.** The haste is for the garbage of a backlog that is shed. It now needs a 64th of the disk in state outside the runs, which is where backlogs lie. The test is `TestOnlyABacklogHasGarbageFreedInHasteWhenRoomRunsShort`.
+
+These are one run each, by minute, on a quiet 32-core machine (EPYC). Before is 76b93356, whose storage is that of 21d016a4. [The patch](bytes-on-the-disk-haste.patch) has the counters and the script. No request failed in either.
+The disk's rows are MiB a second in all, and the stores' are the mean of one node.
+
+| figure | fix | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| write p99, ms | before | 12.0 | 12.4 | 15.6 | 10.4 | 10.0 | 9.7 | 10.3 | 10.4 | 9.9 | 20.4 | 20.7 | 56.1 | 102.4 |
+|  | after | 13.6 | 12.5 | 11.8 | 10.6 | 9.7 | 10.2 | 12.1 | 12.1 | 11.8 | 11.5 | 10.9 | 10.3 | 11.9 |
+| steal, cores | before | 0.5 | 0.7 | 0.4 | 0.1 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+|  | after | 0.7 | 0.2 | 0.1 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| the disk's writes | before | 163 | 165 | 161 | 170 | 160 | 166 | 188 | 202 | 213 | 184 | 377 | 431 | 492 |
+|  | after | 158 | 172 | 165 | 167 | 161 | 168 | 184 | 199 | 208 | 193 | 167 | 169 | 174 |
+| the disk's reads | before | 68 | 87 | 93 | 121 | 135 | 122 | 135 | 152 | 162 | 123 | 343 | 364 | 424 |
+|  | after | 64 | 93 | 93 | 117 | 138 | 128 | 132 | 149 | 159 | 140 | 142 | 136 | 132 |
+| whole merges' writes | before | 4.0 | 2.7 | 0.9 | 0 | 0 | 0 | 2.7 | 5.4 | 5.3 | 1.7 | 17 | 21 | 28 |
+|  | after | 3.6 | 3.1 | 0.8 | 0 | 0 | 0 | 2.4 | 5.0 | 4.9 | 2.6 | 0 | 0 | 0.2 |
+| tables begun for garbage | before | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 21 | 25 | 32 |
+|  | after | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| tables begun after the wait | before | 0 | 0 | 0 | 0 | 0 | 0 | 8.8 | 13 | 2.0 | 1.5 | 0 | 0 | 1.0 |
+|  | after | 0 | 0 | 0 | 0 | 0 | 0 | 9.6 | 12 | 1.6 | 1.7 | 0 | 0 | 6.0 |
+| tiers' writes | before | 0 | 1.0 | 2.0 | 3.3 | 2.3 | 2.3 | 1.9 | 1.2 | 2.3 | 2.3 | 1.9 | 1.0 | 0.4 |
+|  | after | 0 | 1.0 | 2.2 | 3.0 | 2.2 | 2.3 | 1.9 | 1.3 | 2.2 | 2.3 | 2.7 | 2.5 | 2.8 |
+| Pebble's compactions | before | 0.2 | 0.5 | 0.8 | 0.8 | 0.8 | 0.9 | 1.1 | 1.1 | 1.2 | 1.2 | 3.4 | 4.4 | 5.6 |
+|  | after | 0.2 | 0.5 | 0.9 | 0.7 | 0.8 | 1.0 | 1.2 | 1.2 | 1.1 | 1.2 | 1.2 | 1.2 | 1.3 |
+| weeding's reads | before | 0.5 | 1.4 | 2.5 | 4.7 | 9.0 | 10 | 5.3 | 1.6 | 2.1 | 4.2 | 5.4 | 3.4 | 0.5 |
+|  | after | 0.5 | 1.3 | 2.4 | 4.8 | 9.6 | 11 | 5.3 | 1.6 | 2.4 | 4.5 | 8.7 | 9.8 | 8.5 |
+| GiB free at its end | after | 71.4 | 70.7 | 69.4 | 68.0 | 66.3 | 64.3 | 63.3 | 63.1 | 63.5 | 63.0 | 61.6 | 60.0 | 58.4 |
+
+Over the whole run, a write's p50 / p99 / p99.9 went from 5.4 / 52.0 / 98.3 to 5.2 / 11.6 / 19.3 ms. **Neither run held the aim of 10 ms:** 27 of 78 windows held before, and 17 after.
+
+Free room was not sampled in the first run. What gave the cause away was that the pace had no limit on all nine nodes at its end, which only a disk that counts as full brings about, and yet no write was refused.
+The second run fell under the quarter, 63.0 GiB, at least six times between seconds 455 and 606, and nothing followed.
+
+| wrong guess | what ruled it out |
+| --- | --- |
+| Merges were paced otherwise than in version 5. | The rise stayed with that version's ceiling, its lateness of 20 ms, and Pebble's yielding as it was there. |
+| Merges had been put off. | It stayed when they were not. |
+| The caches filled, so tiny collections were saved whole. | It stayed when that was limited to tables that are often fetched. Checkpoints wrote 3.6 to 4.0 MiB a second throughout both runs, and the runs were read at most 600 times a second. |
+| Tables were merged whole a second time. | That begins only in minute 13. |
+| Weeding | It wrote at most 0.4 MiB a second. |
+
+### What is left
+
+- Weeding passes up to 11 MiB of rows a second on each node, which in minutes 5 and 6 is most of what the stores read, and rewrites next to nothing. We did not count what it cuts out.
+- A disk that has a 64th of its size in Pebble for another reason, such as many `ONCE` ids, can still hurry over and over at the mark.
+- D5's cut on volumes of 2 GiB was not run again. Its backlogs are many times the 32 MiB that it now takes.
+- The 13-minute run that judged the putting off of merges had this fault too, and its last minutes look the same. Its free room was not sampled.
+- The second whole merge had only begun when the runs ended, so its cost is not measured.

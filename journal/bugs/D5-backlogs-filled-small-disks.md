@@ -12,7 +12,7 @@
 
 - The leader read all that it was about to shed, in the core. Its lane stalled, it handed over, and the next leader waited 2 s and did the same. `TrimPoint` now reads 256 KiB, and estimates the rest by time.
   On a large disk it would have read hundreds of gigabytes.
-- Shedding made the disk roomy, so the backlog grew again, to no purpose, and the garbage of each round filled the disk. The bound now stays for ten minutes, and garbage is freed at full speed for a minute each time that room runs short.
+- Shedding made the disk roomy, so the backlog grew again, to no purpose, and the garbage of each round filled the disk. The bound now stays for ten minutes, and garbage is freed at full speed for a minute each time that room runs short, [if there is a backlog](../bytes-on-the-disk.md#a-disk-at-a-quarter-free).
 
 **Cost.** A region that is away must copy whole shards sooner, if the others' disks are small or were short of room in the last ten minutes. On such a disk, a machine that refills under a heavy load may need a second snapshot.
 
