@@ -578,3 +578,5 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A405: A leader whose disk read slowly kept its leads](A405-leader-with-slow-reads.md)
 - [A406: While one machine was benched, its successor could not be replaced](A406-second-slow-leader.md)
 - [T14: Eight mutants are no longer caught (open)](T14-mutants-that-survive.md)
+- [A407: A stream that has lost its detour does not get it back (open)](A407-detour-does-not-return.md)
+- [S104: The debt of scripts starves other clients' small ones (open)](S104-debt-starves-small-scripts.md)

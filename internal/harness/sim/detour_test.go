@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -34,6 +35,21 @@ func (s scene) tokenWorks(from, to hlc.Region) bool {
 
 func TestStreamsGoRoundOneLinkThatIsTooThin(t *testing.T) {
 	t.Parallel()
+	goRoundOneThinLink(t, func(scene) {})
+}
+
+func TestStreamsGoRoundAThinLinkAgainAfterACut(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A407", "a token is refused")
+	goRoundOneThinLink(t, func(s scene) {
+		heal := s.isolate(s.in(ap)...)
+		s.Sleep(5 * time.Second)
+		heal()
+		s.Sleep(15 * time.Second)
+	})
+}
+
+func goRoundOneThinLink(t *testing.T, meanwhile func(scene)) {
 	stageWith(t, 1, withShards(3, 3), func(s scene) {
 		s.Sleep(4 * time.Second)
 		stop := s.writeEverywhere()
@@ -47,6 +63,7 @@ func TestStreamsGoRoundOneLinkThatIsTooThin(t *testing.T) {
 			return thin(from, to)
 		}
 		s.Sleep(5 * time.Second)
+		meanwhile(s)
 		for second := range 15 {
 			s.expect(s.tokenWorks(us, ap) && s.tokenWorks(ap, us), "a token is refused in second %d", second)
 			s.visitAt(s.in(eu)[1]).gets(strong, "SET stock 1", "OK")
